@@ -1,6 +1,6 @@
 /*
  * The safety of pooled grants: one resource with two time slots and one energy budget, its owner, and two homes with one
- * pool each. journal/pooled-grant-schema.md has the rules. No Java class implements them yet.
+ * pool each. docs/protocol.md has the rules, and model/README.md the two in which the implementation differs.
  *
  * Each round has one shared pledge. A home selects, deselects and aborts rounds arbitrarily, and the owner grants in any
  * order, so the result holds for every priority rule and every condition.

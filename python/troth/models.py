@@ -260,6 +260,7 @@ class RoundTerms(TypedDict, total=False):
     product: str
     audience: list[str]
     grace: str
+    priority_wait: str
     decide_by: str
     confirm_firm_pledges: bool
     registered_only: bool
@@ -281,6 +282,15 @@ class StandDown(TypedDict):
     reason: str
 
 
+class ContendedResource(TypedDict, total=False):
+    resource: Required[str]
+    pledged_kw: Required[int]
+    available_kw: Required[int]
+    attainable_kw: Required[int]
+    held_by: list[str]
+    taken_by: list[str]
+
+
 class Round(RoundTerms, total=False):
     id: Required[str]
     status: Required[Literal["OPEN", "CLOSING", "FINALIZED", "ABORTED", "ABANDONED"]]
@@ -294,6 +304,7 @@ class Round(RoundTerms, total=False):
     decided_at: str
     holding_kw: int
     waiting_for: list[str]
+    contended_resources: list[ContendedResource]
     applied_by: list[str]
     settled: bool
     rules_version: int

@@ -62,6 +62,14 @@ final class AgreementChecker {
                 .filter(claim -> claim != null && claim.resource.grants.contains(claim))
                 .distinct()
                 .forEach(grant -> checkGrant(organization.id, grant));
+        pledges.stream()
+                .map(pledge -> pledge.claim == null ? null : pledge.claim.findPool())
+                .filter(pool -> pool != null && pool.isComplete)
+                .distinct()
+                .filter(pool -> pool.streamClaims()
+                        .flatMap(claim -> claim.pledges.stream())
+                        .allMatch(pledge -> pledge.isResolved() || pledge.number == 0))
+                .forEach(pool -> violations.add(NO_LEAKED_HOLD, "%s remains after its last outcome", pool));
     }
 
     private boolean isDue(RoundModel round) {

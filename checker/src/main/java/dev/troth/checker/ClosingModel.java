@@ -8,10 +8,12 @@ import static dev.troth.checker.Check.NO_AVOIDABLE_ABORT;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 
 import dev.troth.proto.AttemptStarted;
+import dev.troth.proto.Disposition;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.SelectionLimit;
 import dev.troth.protocol.json.Json;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ final class ClosingModel {
     private static final long MAX_LEAD_MILLIS = 1_000;
     static final long MIN_AGE_LIMIT_MILLIS = 100;
     static final long MAX_CUTOFF_MARGIN_MILLIS = 2_000;
+    private static final long DEFAULT_PRIORITY_WAIT_MILLIS = 250;
 
     /** Only a decision says whether its search was limited. The search of a round of this size never is. */
     private static final int MAX_COMPLETE_SEARCH_PLEDGE_COUNT = 10;
@@ -64,6 +67,9 @@ final class ClosingModel {
 
     /** Call it before the checks of {@code event}. They may rely on its evidence, which this compares with the streams. */
     void readEvidence(RoundEvent event) {
+        if (round.version.includesVersion6() && attempt > 0 && !decided && !event.hasCause()) {
+            readLimits(event);
+        }
         boolean readsFreshness = event.hasParked()
                 || event.hasReadinessChanged()
                 || event.hasActivated()
@@ -105,6 +111,9 @@ final class ClosingModel {
             case READINESS_CHANGED -> applyReadiness(event.getReadinessChanged().getReady());
             case PARKED -> applyParked();
             case DECIDED -> {
+                if (round.version.includesVersion6()) {
+                    debitPools();
+                }
                 decided = true;
                 claimsByResource = Map.of();
                 round.pledges.forEach(pledge -> pledge.claim = null);
@@ -156,7 +165,7 @@ final class ClosingModel {
         if (attempt == 0 || parked) {
             violations.add(GRANTS, "round %s %s outside an attempt", round.id, step);
         }
-        if (graceElapsed || claimsByResource.isEmpty()) {
+        if (graceElapsed || claimsByResource.isEmpty() || round.version.includesVersion6()) {
             return;
         }
         BitSet possible = createSearch(claim -> claim.attainableKw).solveFitting(new BitSet());
@@ -174,10 +183,69 @@ final class ClosingModel {
     }
 
     boolean hasGrantWaitEnded(HomeClaim claim) {
+        if (round.version.includesVersion6()) {
+            return hasPriorityWaitEnded();
+        }
         return graceElapsed
                 || (round.blockVersion.includesVersion5()
                         && claim.grantedKw >= claim.expectedKw
                         && isPastCutoff(getLimitMillis()));
+    }
+
+    /** Takes the limits that an event of a version 6 round states, after comparing them with the home's streams. */
+    private void readLimits(RoundEvent event) {
+        for (HomeClaim claim : claimsByResource.values()) {
+            claim.grantedKw = Long.MAX_VALUE;
+            claim.expectedKw = Long.MAX_VALUE;
+            claim.attainableKw = Long.MAX_VALUE;
+        }
+        boolean finalizes = event.getDecided().getSummary().getStatus() == ROUND_STATUS_FINALIZED;
+        for (SelectionLimit limit : event.getLimitsList()) {
+            HomeClaim claim = claimsByResource.get(limit.getResource());
+            if (claim == null) {
+                violations.add(
+                        GRANTS, "round %s states a limit on %s, where it has no claim", round.id, limit.getResource());
+                continue;
+            }
+            claim.grantedKw = limit.getSelectedWithinKw();
+            claim.expectedKw = limit.getAvailableKw();
+            claim.attainableKw = limit.getAttainableKw();
+            home.pools.checkAttainable(
+                    round,
+                    limit,
+                    claim.pledges.stream()
+                            .filter(pledge -> !pledge.withdrawn && !pledge.leftOut)
+                            .mapToLong(pledge -> pledge.kw)
+                            .sum());
+            boolean skipsGrant = limit.getSelectedWithinKw() < limit.getAvailableKw() && !graceElapsed;
+            boolean skipsRival = limit.getSelectedWithinKw() < limit.getAttainableKw()
+                    && (!hasPriorityWaitEnded()
+                            || (limit.getProvisional() && !graceElapsed && !isPastCutoff(getLimitMillis())));
+            if (finalizes && (skipsGrant || skipsRival)) {
+                violations.add(DISPOSITIONS, "round %s did not wait for %s", round.id, Json.print(limit));
+            }
+        }
+    }
+
+    private boolean hasPriorityWaitEnded() {
+        long waitMillis = round.terms.getPriorityWaitMillis() != 0
+                ? round.terms.getPriorityWaitMillis()
+                : Math.min(DEFAULT_PRIORITY_WAIT_MILLIS, Terms.getGraceMillis(round.terms));
+        return attempt > 1
+                || home.timeMillis >= attemptStartMillis - backlogMillis + waitMillis
+                || isPastCutoff(getLimitMillis());
+    }
+
+    private void debitPools() {
+        claimsByResource.forEach((resourceId, claim) -> {
+            long kw = claim.pledges.stream()
+                    .mapToLong(pledge ->
+                            pledge.disposition == Disposition.DISPOSITION_STANDBY ? pledge.kw : pledge.committedKw)
+                    .sum();
+            if (kw > 0) {
+                home.pools.applyDebit(round, resourceId, kw);
+            }
+        });
     }
 
     private boolean isPastCutoff(long limitMillis) {

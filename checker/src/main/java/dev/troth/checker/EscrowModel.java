@@ -42,6 +42,7 @@ final class EscrowModel {
     final Map<String, List<LocalPledge>> pledgesByRound = new HashMap<>();
 
     final GrantModel grants;
+    final PoolModel pools;
     final ValidityChecker validities;
 
     private final OrganizationModel owner;
@@ -60,6 +61,7 @@ final class EscrowModel {
         this.owner = owner;
         this.effects = effects;
         this.grants = new GrantModel(violations);
+        this.pools = new PoolModel(violations);
         this.validities = new ValidityChecker(pledgesByName, participations, violations);
         this.organizationId = organizationId;
         this.participations = participations;
@@ -82,6 +84,8 @@ final class EscrowModel {
                         event.getResourceState().getPrunedUntilMillis();
             case GRANT_REQUESTED, GRANT_REPORTED, GRANT_RESTORED_KW, GRANT_ENDED ->
                 applyGrantEvent(resourceId, event, block);
+            case POOL_CHANGED ->
+                pools.applyEvent(resources.computeIfAbsent(resourceId, ResourceModel::new), event, block);
             case RESOURCE_PUT_REFUSED, NOTICE_ISSUED, PLEDGE_STATE, COMMITMENTS_PRUNED, KIND_NOT_SET -> {}
             default -> applyToExistingPledge(resourceId, event, block);
         }
@@ -300,7 +304,7 @@ final class EscrowModel {
         pledge.status = PLEDGE_STATUS_ACCEPTED;
         pledge.number = answer.getNumber();
         if (pledge.claim != null && pledge.isCancelled()) {
-            grants.applyDecline(pledge.claim, pledge);
+            markDeclinedGrant(pledge.claim, pledge);
         }
         if (pledge.predecessor != null && pledge.groupKey == null) {
             // A declined predecessor keeps its claim.
@@ -495,10 +499,17 @@ final class EscrowModel {
     private void applyDecline(LocalPledge pledge) {
         pledge.declinedBeforeOutcome = !pledge.isResolved();
         if (pledge.claim != null && pledge.declinedBeforeOutcome && pledge.status == PLEDGE_STATUS_ACCEPTED) {
-            grants.applyDecline(pledge.claim, pledge);
+            markDeclinedGrant(pledge.claim, pledge);
         }
         pledge.resource.declined.add(pledge);
         pledge.setLocked(false);
+    }
+
+    private void markDeclinedGrant(LocalClaim claim, LocalPledge pledge) {
+        grants.applyDecline(claim, pledge);
+        if (!claim.resource.grants.contains(claim)) {
+            pools.applyDecline(claim, pledge);
+        }
     }
 
     private void claim(String name, LocalPledge pledge, long kw) {

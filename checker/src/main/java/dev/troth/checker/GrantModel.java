@@ -75,7 +75,11 @@ final class GrantModel {
                 || (lackedKw > 0
                         && !claim.resource.hasUnknownEnergy(claim.window)
                         && claim.resource.fitsBeside(
-                                claim, lackedKw, rival -> rival.grantedKw, rival -> rival.claimedKw))) {
+                                claim,
+                                lackedKw,
+                                rival -> rival.grantedKw,
+                                rival -> rival.claimedKw,
+                                LocalPool::getOccupied))) {
             violations.add(DECLINES, "%s restored %d kW that it had not consumed or did not lack", claim, kw);
         }
         addConsumedKw(claim, -kw);
@@ -160,7 +164,12 @@ final class GrantModel {
                                 unexpectedKw,
                                 rival -> honoursIntents || rival.precedes(claim) ? rival.request.getIntendedKw() : 0,
                                 _ -> 0)
-                        : resource.fitsBeside(claim, unexpectedKw, rival -> rival.demandedKw, rival -> rival.kw))) {
+                        : resource.fitsBeside(
+                                claim,
+                                unexpectedKw,
+                                rival -> rival.demandedKw,
+                                rival -> rival.kw,
+                                LocalPool::getDemanded))) {
             reportEstimate(claim, "expected_kw", report.getExpectedKw(), unexpectedKw);
         }
     }

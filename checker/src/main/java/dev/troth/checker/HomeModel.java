@@ -9,6 +9,7 @@ final class HomeModel {
     private static final long COUNTED_GAP_MILLIS = 250;
 
     final ProbeModel probes;
+    final HomePoolModel pools;
 
     /** When the home last received anything from each organization. */
     final Map<String, Long> lastHeardMillis = new HashMap<>();
@@ -28,6 +29,7 @@ final class HomeModel {
 
     HomeModel(String organizationId, Violations violations) {
         probes = new ProbeModel(organizationId, violations);
+        pools = new HomePoolModel(violations);
     }
 
     void beginBlock(BlockContext block) {

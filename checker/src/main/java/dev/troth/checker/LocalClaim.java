@@ -6,16 +6,18 @@ import static dev.troth.proto.PledgeStatus.PLEDGE_STATUS_PENDING;
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 
 /** One version 4 round's shared pledges on one resource, and their grant, as the owner's log shows them. */
 final class LocalClaim {
     final String roundId;
     final ResourceModel resource;
     final Window window;
-    private final long deadlineMillis;
+    final long deadlineMillis;
     private final long limitMillis;
     final List<LocalPledge> pledges = new ArrayList<>(1);
 
@@ -35,6 +37,10 @@ final class LocalClaim {
     /** What the outcome may still commit of the grant that it ended. */
     long committableKw;
 
+    /** The pool from which the abandonment of its home has consumed kW. */
+    @Nullable
+    LocalPool abandonedPool;
+
     LocalClaim(String roundId, ResourceModel resource, Window window, RoundTerms terms) {
         this.roundId = roundId;
         this.resource = resource;
@@ -48,6 +54,16 @@ final class LocalClaim {
     /** Returns whether the round could expire if it waited until the request's timeout. */
     boolean mayExpireAfterTimeout() {
         return requestTimeoutAtMillis + ClosingModel.MAX_CUTOFF_MARGIN_MILLIS > limitMillis;
+    }
+
+    @Nullable
+    LocalPool findPool() {
+        return resource.pools.get(new LocalPool.Key(Identifiers.getOrganizationId(roundId), deadlineMillis));
+    }
+
+    /** Returns the most that the round's abandonment can have consumed. A pool's kW belong to none of its rounds. */
+    long getAbandonedKw() {
+        return consumedKw + (abandonedPool == null ? 0 : abandonedPool.abandoned.getMinKw(window));
     }
 
     boolean precedes(LocalClaim other) {

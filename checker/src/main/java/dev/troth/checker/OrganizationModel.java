@@ -80,6 +80,10 @@ final class OrganizationModel {
     void apply(DecodedBlock block) {
         BlockContext context = new BlockContext(block, receivedCountsBySender, retirements);
         home.beginBlock(context);
+        if (context.getVersion().includesVersion6()) {
+            escrow.pools.beginBlock(context);
+            home.pools.beginBlock(context);
+        }
         block.events().forEach(this::checkEventSequence);
         List<Event> events = expander.expandEvents(block.events());
         for (Event event : events) {
@@ -128,6 +132,8 @@ final class OrganizationModel {
         }
         if (context.getVersion().includesVersion6()) {
             new ClosureChecker(this, context, violations).checkMessages(events);
+            escrow.pools.endBlock(context);
+            home.pools.endBlock(context);
             checkDeferredHolds(block);
         }
     }

@@ -13,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -33,6 +35,9 @@ final class ResourceModel {
 
     /** The claims that are between their first request and their outcome. */
     final Set<LocalClaim> grants = new LinkedHashSet<>();
+
+    /** Since rules version 6, in place of {@link #grants}. */
+    final Map<LocalPool.Key, LocalPool> pools = new HashMap<>();
 
     /** The claims with a pledge that was declined before the outcome. */
     final Set<LocalClaim> declinedClaims = new LinkedHashSet<>();
@@ -182,7 +187,21 @@ final class ResourceModel {
     /** Returns whether {@code own} could have {@code kw}, if the other grants and the locks had the given amounts. */
     boolean fitsBeside(
             LocalClaim own, long kw, ToLongFunction<LocalClaim> grantKw, ToLongFunction<LocalPledge> lockKw) {
+        return fitsBeside(own, kw, grantKw, lockKw, LocalPool::getUnreleasable);
+    }
+
+    /** As above, with {@code poolKw} for each pool. */
+    boolean fitsBeside(
+            LocalClaim own,
+            long kw,
+            ToLongFunction<LocalClaim> grantKw,
+            ToLongFunction<LocalPledge> lockKw,
+            Function<LocalPool, PowerCurve> poolKw) {
         return fitsIf(own.window, sign -> {
+            pools.values()
+                    .forEach(pool -> poolKw.apply(pool)
+                            .subtract(pool.getOccupied())
+                            .visitSteps((window, stepKw) -> claim(window, sign * stepKw)));
             claim(own.window, sign * kw);
             for (LocalClaim other : grants) {
                 long otherKw = other.equals(own) ? 0 : Math.max(other.declinedKw, grantKw.applyAsLong(other));
@@ -202,6 +221,43 @@ final class ResourceModel {
         declined.forEach(pledge -> claim(pledge.window, sign * pledge.claimedKw));
         declinedClaims.forEach(claim -> claim(claim.window, sign * claim.getUnusableKw()));
         finalDeclinedKw.forEach((window, kw) -> claim(window, sign * kw));
+        pools.values().forEach(pool -> pool.getUnusable().visitSteps((window, kw) -> claim(window, sign * kw)));
+    }
+
+    /** Adds a commitment that does not prevent a lower capacity. */
+    void consumeDeclined(Window window, long kw) {
+        claim(window, kw);
+        finalDeclinedKw.merge(window, kw, Long::sum);
+    }
+
+    /** Runs {@code test} as if {@code own} held {@code kw}, and every other pool, grant and lock only its declined kW. */
+    boolean testAlone(LocalPool own, PowerCurve kw, BooleanSupplier test) {
+        IntConsumer change = sign -> {
+            kw.visitSteps((window, stepKw) -> claim(window, sign * stepKw));
+            for (LocalPool pool : pools.values()) {
+                PowerCurve removed =
+                        pool.equals(own) ? pool.getUsable() : pool.getUsable().subtract(pool.declined);
+                removed.visitSteps((window, stepKw) -> claim(window, -sign * stepKw));
+            }
+            grants.forEach(grant -> claim(grant.window, sign * (grant.declinedKw - grant.getClaimedKw())));
+            locked.forEach(holder -> claim(holder.window, -sign * holder.claimedKw));
+            claimReplacements(sign);
+        };
+        change.accept(1);
+        boolean result = test.getAsBoolean();
+        change.accept(-1);
+        return result;
+    }
+
+    /** Returns whether every budget with this {@code period} has more than {@code kwMillis} left. */
+    boolean hasMoreEnergy(Window period, BigInteger kwMillis) {
+        BigInteger needed = claimedKw.integrate(period).add(kwMillis);
+        return budgets.stream()
+                .filter(budget -> budget.getPeriod().equals(period))
+                .allMatch(budget -> BigInteger.valueOf(budget.getEnergyKwh())
+                                .multiply(MILLIS_PER_HOUR)
+                                .compareTo(needed)
+                        > 0);
     }
 
     /** Keeps only the amounts of the declines in {@code roundIds}, which no later event changes. */
@@ -235,6 +291,7 @@ final class ResourceModel {
             }
         }
         grants.forEach(grant -> claim(grant.window, -sign * grant.getClaimedKw()));
+        pools.values().forEach(pool -> pool.getOccupied().visitSteps((window, kw) -> claim(window, -sign * kw)));
     }
 
     /** The model claims only a replacement's increase, but the resource may hold up to all of it. */

@@ -17,10 +17,8 @@ record RulesVersion(int number) {
             case CONFIRMATION_REQUESTED, CONFIRMED, CONFIRMATION_TIMED_OUT, ASKED_EARLY ->
                 includesVersion2() && !includesVersion4();
             case ACTIVATION_APPLIED, NOTICE_SENT -> includesVersion2();
-            case GRANTS_REQUESTED,
-                    GRANTS_REPORTED,
-                    READINESS_CHANGED,
-                    GRANTS_YIELDED,
+            case GRANTS_REQUESTED, GRANTS_REPORTED, GRANTS_YIELDED -> includesVersion4() && !includesVersion6();
+            case READINESS_CHANGED,
                     WARNING_SENT,
                     OWNER_REACHABILITY_CHANGED,
                     STANDBY_CALLED,

@@ -13,6 +13,8 @@ public enum Mutation {
     ABANDONED_HOLD_RELEASED,
     /** An abort marks as taken only what does not fit beside the pledges that hold. */
     ABORT_OMITS_TAKEN_CAPACITY,
+    /** A round of pooled grants aborts for capacity that an undecided rival has requested. */
+    ABORT_ON_AVAILABLE,
     /** A round aborts for capacity that a rival only intends to commit. */
     ABORT_ON_EXPECTED,
     /** An owner reports only the last of a block's acknowledgements in one round. */
@@ -21,6 +23,8 @@ public enum Mutation {
     ACTIVATION_BY_ANY_MEMBER,
     /** An organization does not tell idle peers that it has activated a rules version. */
     ACTIVATION_NOT_ANNOUNCED,
+    /** A capped round requests every available pledge, and not only its selection. */
+    ALL_PLEDGES_REQUESTED,
     /** A home takes an Applied whose pledges_hash contradicts the outcome. */
     APPLIED_HASH_UNCHECKED,
     /** Standby that misses required_kw is called before an overdue owner's, which then exceeds max_kw. */
@@ -73,12 +77,16 @@ public enum Mutation {
     CALL_IGNORES_ZONE_LIMITS,
     /** A decline before the outcome releases the capacity of a firm pledge. */
     DECLINED_CAPACITY_RELEASED,
+    /** The completion of a deadline releases the kW of outcomes that the owner has not applied. */
+    COMPLETE_RELEASES_ALL,
     /** The granted kW of a declined pledge become free when the grant falls. */
     DECLINED_GRANT_RELEASED,
     /** A decline lowers the grant at once. */
     DECLINE_LOWERS_GRANT,
     /** A restart counts a committed pledge whose hold is deferred both as held and as committed. */
     DEFERRED_HOLD_RESTORED_AS_COMMITTED,
+    /** A limit that the owner reported before the deadline aborts a round. */
+    EARLY_LIMIT_ABORTS,
     /** A notice subtracts the declined pledges, but not those that rest on them. */
     DEPENDENTS_NOT_NOTIFIED,
     /** The state digest subtracts a row's stored value although a later checkpoint has replaced it. */
@@ -157,10 +165,16 @@ public enum Mutation {
     OWNER_CERTIFIES_NO_PLEDGE,
     /** An owner gives no notice for the issued effects that require its own declined pledge. */
     OWN_DEPENDENTS_NOT_NOTIFIED,
+    /** A round of pooled grants does not wait for the rounds that have priority. */
+    NO_PRIORITY_WAIT,
     /** An overdue owner's answer does not wake a parked round. */
     PARKED_ROUND_NOT_WOKEN,
     /** A parked round selects only among the owners that are not overdue. */
     PARKED_ROUND_TESTS_ONCE,
+    /** An outcome leaves its pool as large as it was. */
+    POOL_NOT_DEBITED,
+    /** A home lets each of its rounds select all that their pool holds. */
+    POOL_SHARED_BY_ALL_ROUNDS,
     /** A round opens with its home's rules version, whatever its audience has. */
     PEER_VERSION_IGNORED,
     /** A new energy budget does not count the commitments that were pruned. */

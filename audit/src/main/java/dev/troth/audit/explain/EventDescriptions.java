@@ -28,6 +28,7 @@ import dev.troth.proto.PledgeAnswer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
+import dev.troth.proto.SelectionLimit;
 import dev.troth.proto.StandDown;
 import dev.troth.proto.StreamMessage;
 import dev.troth.proto.TakenVote;
@@ -36,6 +37,7 @@ import dev.troth.proto.Warning;
 import dev.troth.protocol.Identifiers;
 import dev.troth.protocol.json.Json;
 import dev.troth.protocol.json.Times;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,6 +98,7 @@ public final class EventDescriptions {
     String describeEvent(RoundEvent event, long timeMillis) {
         return describeStep(event)
                 + describeSearchLimit(event.getStandbySearchLimited())
+                + describeLimits(event.getLimitsList())
                 + describeFreshness(event, timeMillis);
     }
 
@@ -317,6 +320,29 @@ public final class EventDescriptions {
                 .filter(vote -> !vote.getValue().isEmpty())
                 .map(vote -> vote.getKey() + " on " + listPledges(vote.getValue()))
                 .collect(Collectors.joining("; ", "voted ", ""));
+    }
+
+    /** Says who had the capacity that a round of rules version 6 lacked. */
+    private static String describeLimits(List<SelectionLimit> limits) {
+        return limits.isEmpty() ? "" : "; it could get " + listItems(limits, EventDescriptions::describeLimit);
+    }
+
+    private static String describeLimit(SelectionLimit limit) {
+        List<String> causes = new ArrayList<>();
+        if (limit.getGrantedKw() < limit.getAvailableKw()) {
+            causes.add(limit.getGrantedKw() + " kW granted");
+        }
+        if (limit.getHolderIdsCount() > 0) {
+            causes.add("requested or held by undecided rounds of " + String.join(", ", limit.getHolderIdsList()));
+        }
+        if (limit.getTakenByCount() > 0) {
+            causes.add("taken by " + String.join(", ", limit.getTakenByList()));
+        }
+        if (limit.getContested()) {
+            causes.add("an undecided round had priority");
+        }
+        return limit.getAvailableKw() + " kW of " + limit.getResource()
+                + (causes.isEmpty() ? "" : " (" + String.join("; ", causes) + ")");
     }
 
     private static String describeRequest(GrantRequest request) {

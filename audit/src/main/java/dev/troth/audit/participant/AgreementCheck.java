@@ -381,6 +381,11 @@ final class AgreementCheck {
 
     /** Returns whether the participant has locked or granted {@code kw}, beside the pledges before this one. */
     private boolean consumeSharedCapacity(int number, PledgeTerms terms, long kw) {
+        if (rules.has(Feature.POOLED_GRANTS)) {
+            // A pool's messages concern other rounds too, so no bundle has them. The participant's Applied confirms the
+            // grant.
+            return true;
+        }
         return rules.has(Feature.GRANT_CLOSING)
                 ? maxGrantedKwByResource.merge(terms.getResource(), -kw, Long::sum) >= 0
                 : ready.contains(number);

@@ -70,6 +70,8 @@ public final class BlockMessages {
                         REGISTRY,
                         PROBE,
                         PROBE_ANSWER,
+                        POOL_REQUESTS,
+                        POOL_REPORTS,
                         PARTICIPANT_RETIRED,
                         ADMITTED,
                         LOSS_REPORT,

@@ -61,6 +61,14 @@ public final class OpenCommand extends RoundCommand {
             description = "How long closing waits for a vote. Default: 3s.")
     Duration grace = Duration.ZERO;
 
+    @Option(
+            names = "--priority-wait",
+            paramLabel = "DURATION",
+            converter = EmptyValues.PositiveDurationConverter.class,
+            description = "How long closing waits for an earlier round that competes for shared capacity."
+                    + " Needs rules version 6. Default: 250ms.")
+    Duration priorityWait = Duration.ZERO;
+
     @Option(names = "--decide-by", paramLabel = "TIME", description = "Abort the round if it is undecided then.")
     @Nullable
     String decideBy;
@@ -142,6 +150,7 @@ public final class OpenCommand extends RoundCommand {
                 .setProduct(product)
                 .addAllAudience(audience)
                 .setGraceMillis(grace.toMillis())
+                .setPriorityWaitMillis(priorityWait.toMillis())
                 .setMaxKw(maxKw)
                 .addAllZones(zones)
                 .setStandbyKw(standbyKw)

@@ -49,7 +49,8 @@ record CappedSelection(Selector.Result selected, Selection called, boolean isCap
         if (surplus.isEmpty()) {
             return surplus;
         }
-        BitSet excluded = PledgeSets.subtract(state.getSelections().findPossible(), selected.members());
+        BitSet excluded =
+                PledgeSets.subtract(state.getSelections().findPossible(Claim::getAttainableKw), selected.members());
         long[] excludedKw = state.getClaims().sumPledges(excluded::get);
         return PledgeSets.filter(
                 surplus, index -> state.getClaims().testClaim(index, claim -> excludedKw[claim.index] > 0));

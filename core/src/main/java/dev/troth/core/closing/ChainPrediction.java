@@ -163,7 +163,8 @@ final class ChainPrediction {
         Selections selections = round.getClosingState().getSelections();
         long[] certainKw = new long[predicted.holdings.size()];
         long[] possibleKw = new long[certainKw.length];
-        long[] neededKw = round.getClosingState().getClaims().sumPledges(selections.findPossible()::get);
+        long[] neededKw =
+                round.getClosingState().getClaims().sumPledges(selections.findPossible(Claim::getAttainableKw)::get);
         for (Holding holding : predicted.holdings) {
             visitCount += holding.rivals.size();
             if (visitCount > MAX_WORK * VISITS_PER_WORK) {

@@ -1,5 +1,8 @@
 package dev.troth.core.closing;
 
+import dev.troth.proto.Disposition;
+import dev.troth.proto.DispositionDetail;
+import dev.troth.proto.Dispositions;
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.GrantRequests;
 import dev.troth.proto.RoundEvent;
@@ -69,6 +72,19 @@ final class Claims {
             }
         }
         return totalsKw;
+    }
+
+    /** Returns, by claim, what a decision commits or retains as standby. {@code dispositions} lists every pledge. */
+    long[] sumDebits(Dispositions dispositions) {
+        long[] debitKw = sumPledges(index -> dispositions.getDispositions(index) == Disposition.DISPOSITION_COMMITTED
+                || dispositions.getDispositions(index) == Disposition.DISPOSITION_STANDBY);
+        for (DispositionDetail detail : dispositions.getDetailsList()) {
+            Claim claim = detail.getCommittedKw() == 0 ? null : findByPledge(detail.getNumber() - 1);
+            if (claim != null) {
+                debitKw[claim.index] -= pledges.getKw(detail.getNumber() - 1) - detail.getCommittedKw();
+            }
+        }
+        return debitKw;
     }
 
     /** Returns whether each claim has, and expects, its element of {@code totalsKw}. */

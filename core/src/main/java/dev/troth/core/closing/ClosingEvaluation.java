@@ -3,10 +3,8 @@ package dev.troth.core.closing;
 import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 
-import dev.troth.core.clearing.PledgeSets;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.AttemptStarted;
-import dev.troth.proto.DispositionDetail;
 import dev.troth.proto.GraceElapsed;
 import dev.troth.proto.ReadinessChanged;
 import dev.troth.proto.RoundEvent;
@@ -14,7 +12,6 @@ import dev.troth.proto.RoundParked;
 import dev.troth.protocol.Mutation;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +29,8 @@ public final class ClosingEvaluation {
     private final ClosingState state;
     private final Selections selections;
     private final List<Claim> claims;
-    private final BitSet possible;
-    /** By claim: its part of {@link #possible}. */
+    private final OwnerAnswers answers;
+    /** By claim: its part of the pledges that some outcome may still commit. */
     private final long[] neededKw;
     /** The pledges that may carry the target once their owners are fresh. */
     private final BitSet responsive;
@@ -44,9 +41,10 @@ public final class ClosingEvaluation {
         state = round.getClosingState();
         selections = state.getSelections();
         claims = state.getClaims().listAll();
-        possible = selections.findPossible();
+        BitSet possible = selections.findPossible(Claim::getAttainableKw);
         neededKw = state.getClaims().sumPledges(possible::get);
-        responsive = findResponsive();
+        answers = new OwnerAnswers(round, home, Claim::getAttainableKw, (claim, kw) -> claim.getGrantedKw() >= kw);
+        responsive = answers.getResponsive();
     }
 
     /** Returns the next event, or null if the round must wait. */
@@ -55,7 +53,7 @@ public final class ClosingEvaluation {
             return startAttempt(round, home).build();
         }
         if (home.nowMillis() >= ClosingTimes.getExpiryMillis(round)) {
-            return GrantOutcomes.abortRound(round, ABORT_REASON_EXPIRED, home);
+            return GrantOutcomes.abortRound(round, ABORT_REASON_EXPIRED, ClaimLimits.REPORTED, home);
         }
         Selections selections = round.getClosingState().getSelections();
         if (!selections
@@ -64,7 +62,7 @@ public final class ClosingEvaluation {
                         selections.getActive(),
                         home)
                 .meetsTarget()) {
-            return GrantOutcomes.abortRound(round, ABORT_REASON_TARGET_NOT_MET, home);
+            return GrantOutcomes.abortRound(round, ABORT_REASON_TARGET_NOT_MET, ClaimLimits.REPORTED, home);
         }
         RoundEvent.Builder event = new ClosingEvaluation(round, home).decideStep();
         return event == null ? null : addEvidence(event, round, home);
@@ -125,7 +123,7 @@ public final class ClosingEvaluation {
     }
 
     private boolean hasAllAnswers() {
-        return !awaitsGrants() && !awaitsMeritOrder(state.getAttemptStartMillis());
+        return !awaitsGrants() && !answers.awaitsMeritOrder(state.getAttemptStartMillis());
     }
 
     /**
@@ -141,35 +139,21 @@ public final class ClosingEvaluation {
                         : !claim.isComplete(neededKw[claim.index]));
     }
 
-    /** A capped round waits for every owner that may answer in time, or it would call pledges in the order of the answers. */
-    private boolean awaitsMeritOrder(long sinceMillis) {
-        if (round.getTerms().getCapKw() == 0
-                || home.nowMillis() >= ClosingTimes.getCutoffMillis(round, sinceMillis)
-                || home.nowMillis() >= ClosingTimes.getStalenessCutoffMillis(round, home)) {
-            return false;
-        }
-        BitSet stale = PledgeSets.subtract(possible, findFresh(sinceMillis));
-        boolean awaitsOverdueOwners = !state.isGraceElapsed()
-                && home.nowMillis() < ClosingTimes.getCutoffMillis(round, state.getAttemptStartMillis());
-        return awaitsOverdueOwners ? !stale.isEmpty() : stale.intersects(responsive);
-    }
-
     private @Nullable RoundEvent tryFinalize(long readyMillis) {
-        BitSet fresh = findFresh(readyMillis);
+        BitSet fresh = answers.findFresh(readyMillis);
         if (selections.getSolver().getTotalKw(fresh) < round.getTargetKw()) {
             return null;
         }
         Selector.Result selected = selections.select(Claim::getGrantedKw, fresh, home);
-        if (!selected.meetsTarget() || awaitsMeritOrder(readyMillis)) {
+        if (!selected.meetsTarget() || answers.awaitsMeritOrder(readyMillis)) {
             return null;
         }
-        RoundEvent decision = GrantOutcomes.finalizeRound(round, selected, fresh, home);
-        // An overdue owner is not awaited, or a pledge that requires it would make the round expire.
-        boolean awaitsAnswer = home.nowMillis() >= ClosingTimes.getDeferralLimitMillis(round)
-                && PledgeSets.subtract(responsive, fresh).intersects(selected.members())
-                && decision.getDecided().getDispositions().getDetailsList().stream()
-                        .anyMatch(DispositionDetail::getDeferred);
-        return awaitsAnswer ? null : decision;
+        ClaimLimits limits = home.blockRules().has(Feature.ADVISORY_INTENTS)
+                ? ClaimLimits.REPORTED
+                : new ClaimLimits(Claim::getGrantedKw, Claim::getExpectedKw, Claim::getTakenBy);
+        CappedSelection capped = GrantOutcomes.applyCap(round, selected, Claim::getGrantedKw, fresh, home);
+        RoundEvent decision = GrantOutcomes.finalizeRound(round, capped, limits, fresh, home);
+        return answers.awaitsAnswerBeforeDeferral(decision, selected.members(), fresh) ? null : decision;
     }
 
     /** An intent lets rivals proceed while this round waits for other claims. A cap or a recall could remove any member. */
@@ -190,37 +174,7 @@ public final class ClosingEvaluation {
                         requestedKw[claim.index], intendedKw[claim.index], timeoutMillis, /* isEarly= */ false));
     }
 
-    /** A round that needs no freshness still needs its grants, so it does not count on one that an overdue owner owes. */
-    private BitSet findResponsive() {
-        BitSet overdue = selectByOwner(home.freshness()::isOverdue);
-        if (!round.getTerms().getConfirmFirmPledges()) {
-            overdue = PledgeSets.filter(
-                    overdue,
-                    index -> state.getClaims()
-                            .testClaim(
-                                    index,
-                                    claim -> claim.getGrantedKw()
-                                            < round.getPledges().getKw(index)));
-        }
-        return PledgeSets.subtract(selections.getActive(), overdue);
-    }
-
-    private BitSet findFresh(long readyMillis) {
-        return round.getTerms().getConfirmFirmPledges()
-                ? PledgeSets.subtract(
-                        selections.getActive(),
-                        selectByOwner(id -> !home.freshness().isFresh(id, state.subtractBacklog(readyMillis))))
-                : selections.getActive();
-    }
-
-    private BitSet selectByOwner(Predicate<String> isSelectedId) {
-        ClosingPledges pledges = round.getPledges();
-        BitSet owners =
-                PledgeSets.filter(pledges.getOwners(), owner -> isSelectedId.test(round.getOrganizationId(owner)));
-        return owners.isEmpty() ? owners : pledges.selectByOwner(owners::get);
-    }
-
-    private static RoundEvent.Builder startAttempt(ClosingRound round, HomeContext home) {
+    static RoundEvent.Builder startAttempt(ClosingRound round, HomeContext home) {
         return RoundEvent.newBuilder()
                 .setAttemptStarted(AttemptStarted.newBuilder()
                         .setAttempt(round.getClosingState().getAttempt() + 1)

@@ -27,6 +27,9 @@ public interface ClosingPledges {
 
     boolean hasConditions();
 
+    /** Returns the work of solving the round, in plain pledges. */
+    int estimateSolverWork();
+
     boolean isShared(int index);
 
     boolean isConditional(int index);

@@ -3,11 +3,14 @@ package dev.troth.core.closing;
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.clearing.Solver;
+import dev.troth.proto.ContendedResource;
 import dev.troth.proto.GrantClosingRow;
 import dev.troth.proto.GrantReport;
 import dev.troth.proto.GrantReports;
 import dev.troth.proto.RoundEvent;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +18,20 @@ import org.jspecify.annotations.Nullable;
 public final class ClosingState {
     static final long NOT_READY = 0;
 
+    private static final int MAX_CONTENDED_RESOURCE_COUNT = 100;
+
     private final ClosingRound round;
     private final Claims claims;
     private @Nullable Selections selections;
     private @Nullable Solver solver;
     private int compiledPledgeCount;
+    private int selectedPledgeCount;
+    private int removedPledgeCount;
+
+    // Only a round of rules version 6 has these.
+    private @Nullable Plans plans;
+    private GrantPools.@Nullable Membership membership;
+
     private long backlogMillis;
     private int attempt;
     private long attemptStartMillis;
@@ -49,6 +61,7 @@ public final class ClosingState {
         claims = actual.claims.createGrantedCopy();
         solver = actual.getSolver();
         compiledPledgeCount = actual.compiledPledgeCount;
+        plans = GrantRules.of(round) == GrantRules.POOLS ? actual.getPlans() : null;
         attempt = 1;
         attemptStartMillis = round.getDeadlineMillis();
     }
@@ -79,6 +92,12 @@ public final class ClosingState {
                 event.getGrantsYielded()
                         .getResourcesList()
                         .forEach(id -> getClaim(id).markYielded());
+            case DECIDED -> {
+                if (membership != null) {
+                    membership.applyDecision(claims.sumDebits(event.getDecided().getDispositions()));
+                    membership = null;
+                }
+            }
             case GRACE_ELAPSED -> graceElapsed = true;
             case PARKED -> {
                 parked = true;
@@ -90,7 +109,8 @@ public final class ClosingState {
 
     /** Takes a pledge that was withdrawn or declined. */
     public void removePledge(int index) {
-        if (selections != null) {
+        removedPledgeCount++;
+        if (selections != null && index < selectedPledgeCount) {
             selections.removePledge(index);
         }
     }
@@ -141,12 +161,79 @@ public final class ClosingState {
     public BitSet findWaitingOwners() {
         BitSet owners = new BitSet();
         claims.listAll().stream().filter(Claim::isWaiting).forEach(claim -> owners.set(claim.ownerIndex));
+        List<? extends PooledClaim> pooled = listPooledClaims();
+        for (int index = 0; index < pooled.size(); index++) {
+            PooledClaim claim = pooled.get(index);
+            if (!parked && (claim.getGrantedKw() < claim.getDemandKw() || claim.isProvisional())) {
+                owners.set(claims.listAll().get(index).ownerIndex);
+            }
+        }
         return owners;
     }
 
     /** Returns the kW that some outcome may still commit. Requires {@link #isClosing}. */
     public long computePossibleKw() {
-        return getSelections().getSolver().getTotalKw(getSelections().findPossible());
+        List<? extends PooledClaim> pooled = listPooledClaims();
+        return getSolver()
+                .getTotalKw(getSelections()
+                        .findPossible(claim -> claim.index < pooled.size()
+                                ? pooled.get(claim.index).getAttainableKw()
+                                : claim.getAttainableKw()));
+    }
+
+    /** Returns the first resources whose capacity the round lacks. Requires {@link #isClosing}. */
+    public List<ContendedResource> listContendedResources() {
+        List<ContendedResource> resources = new ArrayList<>();
+        List<? extends PooledClaim> pooled = listPooledClaims();
+        for (int index = 0; index < pooled.size() && resources.size() < MAX_CONTENDED_RESOURCE_COUNT; index++) {
+            PooledClaim claim = pooled.get(index);
+            long totalKw = getSelections().getTotalsKw()[index];
+            boolean isHeld = claim.getAvailableKw() < Math.min(totalKw, claim.getAttainableKw())
+                    || (claim.getGrantedKw() < claim.getDemandKw()
+                            && !claim.listHolderIds().isEmpty());
+            boolean isTaken = claim.getAttainableKw() < totalKw;
+            if (isHeld || isTaken) {
+                resources.add(ContendedResource.newBuilder()
+                        .setResource(claims.listAll().get(index).resourceId)
+                        .setPledgedKw(totalKw)
+                        .setAvailableKw(Math.min(totalKw, claim.getAvailableKw()))
+                        .setAttainableKw(Math.min(totalKw, claim.getAttainableKw()))
+                        .addAllHeldBy(isHeld ? claim.listHolderIds() : List.of())
+                        .addAllTakenBy(isTaken ? claim.listTakerIds() : List.of())
+                        .build());
+            }
+        }
+        return resources;
+    }
+
+    /** The round's decision ends the membership. */
+    public void joinPools(GrantPools.Membership newMembership) {
+        membership = newMembership;
+    }
+
+    /** Notes that the round has asked its pools for more. This affects scheduling only, never a decision. */
+    public void recordRequest(long timeMillis) {
+        requestMillis = timeMillis;
+    }
+
+    /** Returns a number that rises with each pledge that is accepted, and after {@link #hasEvents} with each that is removed. */
+    public long getPledgeVersion() {
+        return (long) round.getPledges().size() + removedPledgeCount;
+    }
+
+    public List<ClaimTotal> listClaimTotals() {
+        ClosingPledges pledges = round.getPledges();
+        long[] activeKw = claims.sumPledges(pledges::isActive);
+        long[] declinedKw = claims.sumPledges(pledges::isDeclined);
+        List<ClaimTotal> totals = new ArrayList<>(activeKw.length);
+        for (Claim claim : claims.listAll()) {
+            totals.add(new ClaimTotal(
+                    claim.resourceId,
+                    round.getOrganizationId(claim.ownerIndex),
+                    activeKw[claim.index],
+                    declinedKw[claim.index]));
+        }
+        return totals;
     }
 
     public GrantClosingRow toRow() {
@@ -184,7 +271,11 @@ public final class ClosingState {
     }
 
     boolean canYield() {
-        return attempt == 1 && !parked && !graceElapsed && !claims.listAll().isEmpty();
+        return GrantRules.of(round) == GrantRules.CLAIMS
+                && attempt == 1
+                && !parked
+                && !graceElapsed
+                && !claims.listAll().isEmpty();
     }
 
     boolean hasYielded() {
@@ -195,13 +286,46 @@ public final class ClosingState {
         return readyMillis == NOT_READY ? nowMillis : readyMillis;
     }
 
+    /** Returns whether another round has, or may yet take, kW of the round's pools. */
+    boolean hasContendedClaim() {
+        List<? extends PooledClaim> pooled = listPooledClaims();
+        for (int index = 0; index < pooled.size(); index++) {
+            if (pooled.get(index).isContested()
+                    || pooled.get(index).getAvailableKw() < getSelections().getTotalsKw()[index]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isPooled() {
+        return membership != null;
+    }
+
+    Plans getPlans() {
+        if (plans == null) {
+            plans = new Plans();
+        }
+        return plans;
+    }
+
+    /** Takes the solutions of a copy of the round that has the same pledges. */
+    void setPlans(Plans solved) {
+        plans = solved;
+    }
+
+    private List<? extends PooledClaim> listPooledClaims() {
+        return membership == null ? List.of() : membership.listClaims();
+    }
+
     Claims getClaims() {
         return claims;
     }
 
-    /** Requires that the round accepts no more pledges. */
+    /** Requires that {@link #removePledge} is called from now on. */
     Selections getSelections() {
-        if (selections == null) {
+        if (selections == null || selectedPledgeCount != round.getPledges().size()) {
+            selectedPledgeCount = round.getPledges().size();
             selections = new Selections(round, claims);
         }
         return selections;
@@ -219,7 +343,7 @@ public final class ClosingState {
         return skippedMillis;
     }
 
-    boolean isGraceElapsed() {
+    public boolean isGraceElapsed() {
         return graceElapsed;
     }
 

@@ -34,6 +34,12 @@ public final class ClosingWait {
         if (state.hasYielded() && home.nowMillis() < Yields.getEndMillis(round)) {
             untilMillis = Math.min(untilMillis, Yields.getEndMillis(round));
         }
+        if (state.isPooled()) {
+            for (long endMillis :
+                    new long[] {PriorityTimes.getWaitEndMillis(round), PriorityTimes.getBackoffEndMillis(round)}) {
+                untilMillis = endMillis > home.nowMillis() ? Math.min(untilMillis, endMillis) : untilMillis;
+            }
+        }
         boolean awaitsAnswers = state.getReadyMillis() != ClosingState.NOT_READY
                 || round.getTerms().getCapKw() != 0;
         long stepMillis = Math.max(state.getAttemptStartMillis(), state.getReadyMillis());

@@ -24,9 +24,10 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /** Gives each pledge its disposition, from a selection and the claims' reports. */
-public final class GrantOutcomes {
+final class GrantOutcomes {
     private final ClosingRound round;
     private final Claims claims;
+    private final ClaimLimits limits;
     private final Solver solver;
     private final OutcomeBuilder outcome;
     /** By claim: its part of the selection. */
@@ -36,8 +37,9 @@ public final class GrantOutcomes {
     /** The pledges whose conditions hold without {@link #taken}. */
     private final BitSet holding;
 
-    private GrantOutcomes(ClosingRound round, BitSet selected, ToLongFunction<Claim> limitKw) {
+    private GrantOutcomes(ClosingRound round, BitSet selected, ClaimLimits limits) {
         this.round = round;
+        this.limits = limits;
         claims = round.getClosingState().getClaims();
         Selections selections = round.getClosingState().getSelections();
         solver = selections.getSolver();
@@ -45,37 +47,44 @@ public final class GrantOutcomes {
         selectedKw = claims.sumPledges(selected::get);
         BitSet active = selections.getActive();
         BitSet solved = selected.equals(active) ? selected : solver.solve(active);
-        taken = PledgeSets.filter(PledgeSets.subtract(solved, selected), index -> exceedsLimit(index, limitKw));
+        taken = PledgeSets.filter(
+                PledgeSets.subtract(solved, selected), index -> exceedsLimit(index, limits.attainableKw()));
         holding = taken.isEmpty() ? solved : solver.solve(PledgeSets.subtract(solved, taken));
     }
 
     /** The cap rule runs on {@code selected}, and keeps the target on the {@code fresh} pledges. */
-    static RoundEvent finalizeRound(ClosingRound round, Selector.Result selected, BitSet fresh, HomeContext home) {
-        CappedSelection capped =
-                home.blockRules().has(Feature.MERIT_ORDER_SEARCH) && !Mutation.CAP_RULE_OF_VERSION_4.isActive()
-                        ? round.getClosingState()
-                                .getSelections()
-                                .createMeritSelector(Claim::getGrantedKw)
-                                .applyCap(selected, fresh, home.searchSteps())
-                        : CappedSelection.applyCap(round, selected, fresh, home);
-        ToLongFunction<Claim> limitKw =
-                home.blockRules().has(Feature.ADVISORY_INTENTS) ? Claim::getAttainableKw : Claim::getExpectedKw;
-        return new GrantOutcomes(round, capped.selected().members(), limitKw).buildFinalization(capped, fresh, home);
+    static CappedSelection applyCap(
+            ClosingRound round,
+            Selector.Result selected,
+            ToLongFunction<Claim> limitKw,
+            BitSet fresh,
+            HomeContext home) {
+        return home.blockRules().has(Feature.MERIT_ORDER_SEARCH) && !Mutation.CAP_RULE_OF_VERSION_4.isActive()
+                ? round.getClosingState()
+                        .getSelections()
+                        .createMeritSelector(limitKw)
+                        .applyCap(selected, fresh, home.searchSteps())
+                : CappedSelection.applyCap(round, selected, fresh, home);
     }
 
-    public static RoundEvent abortRound(ClosingRound round, AbortReason reason, HomeContext home) {
+    static RoundEvent finalizeRound(
+            ClosingRound round, CappedSelection capped, ClaimLimits limits, BitSet fresh, HomeContext home) {
+        return new GrantOutcomes(round, capped.selected().members(), limits).buildFinalization(capped, fresh, home);
+    }
+
+    static RoundEvent abortRound(ClosingRound round, AbortReason reason, ClaimLimits limits, HomeContext home) {
         if (round.isOpen()) {
             return OutcomeBuilder.abortOpenRound(round, reason, home.nowMillis());
         }
         Selections selections = round.getClosingState().getSelections();
-        Selector.Result attainable = selections.select(Claim::getAttainableKw, selections.getActive(), home);
+        Selector.Result attainable = selections.select(limits.attainableKw(), selections.getActive(), home);
         if (reason != ABORT_REASON_TARGET_NOT_MET) {
-            return new GrantOutcomes(round, attainable.members(), Claim::getAttainableKw).buildAbort(reason, 0, home);
+            return new GrantOutcomes(round, attainable.members(), limits).buildAbort(reason, 0, home);
         }
         Miss miss = home.blockRules().has(Feature.MERIT_ORDER_SEARCH)
-                ? selections.createMeritSelector(Claim::getAttainableKw).explainMiss(attainable, home.searchSteps())
+                ? selections.createMeritSelector(limits.attainableKw()).explainMiss(attainable, home.searchSteps())
                 : explainVersion4Miss(round, attainable, home);
-        var outcomes = new GrantOutcomes(round, miss.packed(), Claim::getAttainableKw);
+        var outcomes = new GrantOutcomes(round, miss.packed(), limits);
         outcomes.outcome.setSearchLimited(miss.isSearchLimited());
         outcomes.outcome.setSmallestSelectionKw(miss.smallestSelectionKw());
         return outcomes.buildAbort(reason, miss.shortfallKw(), home);
@@ -100,7 +109,7 @@ public final class GrantOutcomes {
         Selection called = capped.called();
         BitSet members = called.getMembers();
         BitSet deferred = outcome.findDeferred(called, members, fresh);
-        BitSet standby = selectStandby(called, finalSet, fresh);
+        BitSet standby = selectStandby(round, capped, fresh);
         if (!standby.isEmpty()) {
             outcome.setStale(PledgeSets.subtract(members, fresh));
         }
@@ -110,7 +119,7 @@ public final class GrantOutcomes {
             } else if (finalSet.get(index)) {
                 outcome.add(index, standby.get(index) ? DISPOSITION_STANDBY : DISPOSITION_SURPLUS);
             } else if (holding.get(index)
-                    && (exceedsLimit(index, Claim::getGrantedKw)
+                    && (exceedsLimit(index, limits.selectableKw())
                             || (selected.isSearchLimited() && outcome.holdsBeside(index, solver, finalSet)))) {
                 outcome.add(index, DISPOSITION_UNCONFIRMED);
             } else {
@@ -140,23 +149,23 @@ public final class GrantOutcomes {
                 home.nowMillis());
     }
 
-    private BitSet selectStandby(Selection called, BitSet finalSet, BitSet fresh) {
+    static BitSet selectStandby(ClosingRound round, CappedSelection capped, BitSet fresh) {
         long standbyKw = round.getTerms().getStandbyKw();
         if (standbyKw == 0) {
             return new BitSet(0);
         }
+        Selection called = capped.called();
         BitSet consenting = PledgeSets.filter(
-                PledgeSets.subtract(PledgeSets.intersect(finalSet, fresh), called.getMembers()),
+                PledgeSets.subtract(PledgeSets.intersect(capped.selected().members(), fresh), called.getMembers()),
                 index -> round.getPledges().parseOffer(index).getTerms().getStandby());
-        return solver.createStandbyOrder().selectRetained(called, consenting, standbyKw);
+        return round.getClosingState().getSolver().createStandbyOrder().selectRetained(called, consenting, standbyKw);
     }
 
     private void addExcluded(int index, Disposition dispositionIfUnmet, BitSet members) {
         if (!round.getPledges().isActive(index)) {
             outcome.addInactive(index);
         } else if (taken.get(index)) {
-            outcome.addTaken(
-                    index, Objects.requireNonNull(claims.findByPledge(index)).getTakenBy());
+            outcome.addTaken(index, limits.takerIds().apply(Objects.requireNonNull(claims.findByPledge(index))));
         } else {
             outcome.addUnmet(index, dispositionIfUnmet, solver, members);
         }

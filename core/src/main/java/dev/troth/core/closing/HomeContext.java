@@ -23,4 +23,19 @@ public record HomeContext(
         long backlogMillis,
         ToIntFunction<String> leads,
         Freshness freshness,
-        LongConsumer searchSteps) {}
+        GrantPools pools,
+        LongConsumer searchSteps) {
+    HomeContext withSearchSteps(LongConsumer consumer) {
+        return new HomeContext(
+                blockRules,
+                peerRules,
+                nowMillis,
+                discontinuityMillis,
+                skippedMillis,
+                backlogMillis,
+                leads,
+                freshness,
+                pools,
+                consumer);
+    }
+}

@@ -7,6 +7,8 @@ import dev.troth.proto.PeerFreshness;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +33,36 @@ public final class PrecomputedSelection {
         }
     }
 
+    private static final class UnlimitedPools implements GrantPools {
+        long[] demandKw = {};
+
+        @Override
+        public List<PooledClaim> loadClaims(ClosingRound round) {
+            return Collections.nCopies(
+                    round.getClosingState().getClaims().listAll().size(), LoggedPools.UNLIMITED);
+        }
+
+        @Override
+        public void requestKw(ClosingRound round, long[] newDemandKw) {
+            demandKw = newDemandKw;
+        }
+    }
+
     private final RoundDecided decision;
     private final long stepCount;
 
     /** By claim: its active pledges. All limits from there up give the same selection. */
     private final long[] totalsKw;
 
-    private PrecomputedSelection(RoundDecided decision, long stepCount, long[] totalsKw) {
+    /** With pools: the round's solutions, and by claim what the decision needs of its grants. */
+    private final @Nullable Plans plans;
+
+    private final long[] neededKw;
+
+    private PrecomputedSelection(
+            RoundDecided decision, long stepCount, long[] totalsKw, @Nullable Plans plans, long[] neededKw) {
+        this.plans = plans;
+        this.neededKw = neededKw;
         this.decision = decision;
         this.stepCount = stepCount;
         this.totalsKw = totalsKw;
@@ -47,6 +72,7 @@ public final class PrecomputedSelection {
     public static @Nullable PrecomputedSelection compute(ClosingRound round) {
         long deadlineMillis = round.getDeadlineMillis();
         long[] stepCount = {0};
+        var pools = new UnlimitedPools();
         HomeContext home = new HomeContext(
                 round.getRules(),
                 _ -> round.getRules(),
@@ -56,18 +82,28 @@ public final class PrecomputedSelection {
                 /* backlogMillis= */ 0,
                 _ -> 0,
                 new AllFresh(deadlineMillis),
+                pools,
                 steps -> stepCount[0] += steps);
         ClosingState state = round.getClosingState();
-        RoundEvent event =
-                round.evaluateWith(state.createGrantedCopy(), () -> ClosingEvaluation.decideNextEvent(round, home));
+        RoundEvent event = round.evaluateWith(
+                state.createGrantedCopy(), () -> GrantRules.of(round).decideNextEvent(round, home));
         return event == null || !event.hasDecided()
                 ? null
-                : new PrecomputedSelection(event.getDecided(), stepCount[0], sumClaims(round));
+                : new PrecomputedSelection(
+                        event.getDecided(),
+                        stepCount[0],
+                        sumClaims(round),
+                        hasPools(round) ? state.getPlans() : null,
+                        pools.demandKw);
     }
 
     /** Returns whether the round's state and its owners are now as a precomputed selection assumes. */
     public static boolean isApplicable(ClosingRound round, HomeContext home) {
-        return isUnhindered(round, home) && round.getClosingState().getClaims().isGranted(sumClaims(round));
+        long[] totalsKw = sumClaims(round);
+        return (hasPools(round)
+                        ? isUncontended(PoolReading.loadClaims(round, home), totalsKw)
+                        : round.getClosingState().getClaims().isGranted(totalsKw))
+                && isUnhindered(round, home);
     }
 
     /** Its time is the deadline. */
@@ -77,11 +113,9 @@ public final class PrecomputedSelection {
 
     /** Returns what {@link ClosingEvaluation} would, or null if this selection's assumptions do not hold. Requires a closing round. */
     public @Nullable RoundEvent findEvent(ClosingRound round, HomeContext home) {
-        Claims claims = round.getClosingState().getClaims();
         boolean finalizes = decision.getSummary().getStatus() == ROUND_STATUS_FINALIZED;
-        boolean holds = finalizes
-                ? claims.isGranted(totalsKw) && isUnhindered(round, home)
-                : claims.isAttainable(totalsKw) && home.nowMillis() < ClosingTimes.getExpiryMillis(round);
+        boolean holds = hasAssumedLimits(round, finalizes, home)
+                && (finalizes ? isUnhindered(round, home) : home.nowMillis() < ClosingTimes.getExpiryMillis(round));
         if (!holds || home.blockRules() != round.getRules()) {
             return null;
         }
@@ -90,6 +124,42 @@ public final class PrecomputedSelection {
                 .setDecided(decision.toBuilder()
                         .setSummary(decision.getSummary().toBuilder().setDecidedAtMillis(home.nowMillis())));
         return finalizes ? ClosingEvaluation.addEvidence(event, round, home) : event.build();
+    }
+
+    private boolean hasAssumedLimits(ClosingRound round, boolean finalizes, HomeContext home) {
+        ClosingState state = round.getClosingState();
+        if (plans == null) {
+            return finalizes
+                    ? state.getClaims().isGranted(totalsKw)
+                    : state.getClaims().isAttainable(totalsKw);
+        }
+        // If the round has to wait, its evaluation need not solve it again.
+        state.setPlans(plans);
+        List<? extends PooledClaim> claims = PoolReading.loadClaims(round, home);
+        for (int index = 0; index < neededKw.length; index++) {
+            if (claims.get(index).getDemandKw() != neededKw[index]) {
+                return false;
+            }
+        }
+        return isUncontended(claims, totalsKw);
+    }
+
+    /** Returns whether each claim has what it requested, and no rival can make a difference to it. */
+    private static boolean isUncontended(List<? extends PooledClaim> claims, long[] totalsKw) {
+        for (int index = 0; index < totalsKw.length; index++) {
+            PooledClaim claim = claims.get(index);
+            if (claim.getAvailableKw() < totalsKw[index]
+                    || claim.getGrantedKw() < claim.getDemandKw()
+                    || claim.isContested()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean hasPools(ClosingRound round) {
+        return GrantRules.of(round) == GrantRules.POOLS
+                && !round.getPledges().getShared().isEmpty();
     }
 
     private static boolean isUnhindered(ClosingRound round, HomeContext home) {

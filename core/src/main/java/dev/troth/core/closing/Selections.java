@@ -15,7 +15,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the {@link Selector} of a round whose deadline has passed, and caches its results. Callers must not change a set. */
+/** Runs the {@link Selector} of a round's current pledges, and caches its results. Callers must not change a set. */
 final class Selections {
     /** One evaluation has at most this many different inputs. */
     private static final int MAX_CACHED_COUNT = 5;
@@ -55,6 +55,14 @@ final class Selections {
     /** Returns the pledges that are neither withdrawn nor declined. */
     BitSet getActive() {
         return active;
+    }
+
+    /** Returns the kW of the active pledges, by claim. */
+    long[] getTotalsKw() {
+        if (totalsKw == null) {
+            totalsKw = claims.sumPledges(active::get);
+        }
+        return totalsKw;
     }
 
     void removePledge(int index) {
@@ -135,8 +143,8 @@ final class Selections {
     }
 
     /** Returns the pledges that some outcome may still commit. Those of one claim need not fit together. */
-    BitSet findPossible() {
-        long[] limitsKw = listLimits(Claim::getAttainableKw);
+    BitSet findPossible(ToLongFunction<Claim> attainableKw) {
+        long[] limitsKw = listLimits(attainableKw);
         if (possible == null || !Arrays.equals(limitsKw, possibleLimitsKw)) {
             possibleLimitsKw = limitsKw;
             possible = selector.solveFitting(active, claimIndex -> limitsKw[claimIndex]);
@@ -157,10 +165,7 @@ final class Selections {
 
     /** Limits above a claim's total are equivalent, so they give one key. */
     private long[] listLimits(ToLongFunction<Claim> limitKw) {
-        if (totalsKw == null) {
-            totalsKw = claims.sumPledges(active::get);
-        }
-        long[] limitsKw = totalsKw.clone();
+        long[] limitsKw = getTotalsKw().clone();
         for (Claim claim : claims.listAll()) {
             limitsKw[claim.index] = Math.min(limitsKw[claim.index], limitKw.applyAsLong(claim));
         }

@@ -1,11 +1,14 @@
 package dev.troth.core.escrow;
 
 import dev.troth.core.owner.resource.GroupEscrow;
+import dev.troth.core.pool.Profile;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.EnergyLimit;
 import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Window;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +55,27 @@ final class Capacity {
         for (EnergyBudgets budgets : layers) {
             budgets.add(window, reservedKw, precommittedKw, lockedKw);
         }
+    }
+
+    /** Adds each step of {@code profile}, multiplied by these factors. */
+    void add(Profile profile, int reservedFactor, int precommittedFactor, int lockedFactor) {
+        for (Profile.Segment step : profile.listSegments()) {
+            add(step.window(), reservedFactor * step.kw(), precommittedFactor * step.kw(), lockedFactor * step.kw());
+        }
+    }
+
+    /** Ignores the energy budgets. */
+    long getFreePowerKw(Window window, UsageLevel level) {
+        return defaultKw - usage.getPeakKw(window, level);
+    }
+
+    /** Returns what remains of each budget that {@code span} overlaps, and 0 for an overdrawn one. */
+    List<EnergyLimit> listFreeEnergy(Window span, UsageLevel level) {
+        List<EnergyLimit> periods = new ArrayList<>(0);
+        for (EnergyBudgets budgets : layers) {
+            budgets.collectFreeEnergy(span, level, periods);
+        }
+        return periods;
     }
 
     /** Reserves what a group holds, or with a {@code sign} of -1 releases it. */
@@ -194,7 +218,7 @@ final class Capacity {
     }
 
     private long getFreeKw(Window window, UsageLevel level) {
-        long freeKw = defaultKw - usage.getPeakKw(window, level);
+        long freeKw = getFreePowerKw(window, level);
         for (EnergyBudgets budgets : layers) {
             freeKw = Math.min(freeKw, budgets.getFreeKw(window, level));
         }

@@ -216,7 +216,7 @@ final class DeferredHolds {
             return;
         }
         Holdings holdings = resource.getHoldings();
-        if (resource.hasLockRequests()) {
+        if (resource.hasLockRequests() || resource.hasPools()) {
             endHolds(resource);
         } else {
             List<Window> spans = holdings.getGrants().listUnsettled(holdings.getCapacity()).stream()

@@ -3,6 +3,7 @@ package dev.troth.core.escrow;
 import dev.troth.core.validation.Limits;
 import dev.troth.proto.EnergyBalance;
 import dev.troth.proto.EnergyBudget;
+import dev.troth.proto.EnergyLimit;
 import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Mutation;
@@ -122,6 +123,17 @@ final class EnergyBudgets {
                                 .setDeclinedKwMillis(declinedKwMillis[index])
                                 .build());
             }
+        }
+    }
+
+    void collectFreeEnergy(Window span, UsageLevel level, List<EnergyLimit> periods) {
+        int last = findLast(span);
+        for (int index = findFirst(span); index <= last; index++) {
+            periods.add(EnergyLimit.newBuilder()
+                    .setStartMillis(startMillis[index])
+                    .setEndMillis(endMillis[index])
+                    .setKwMillis(Math.max(0, getRemainingKwMillis(index, level)))
+                    .build());
         }
     }
 

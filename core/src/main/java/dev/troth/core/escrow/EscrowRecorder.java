@@ -44,6 +44,7 @@ final class EscrowRecorder {
     private final PledgeIndexes indexes;
     private final EscrowMessages messages;
     private final LockScheduler locks;
+    private final PoolRecorder pools;
     private final DeferredHolds holds;
 
     /** The rounds in which this block's commands declined a committed pledge. Each is solved once, at the block's end. */
@@ -66,8 +67,10 @@ final class EscrowRecorder {
         this.indexes = indexes;
         rounds = participations.getTable();
         messages = new EscrowMessages(streams, resources.getLimits());
+        pools = new PoolRecorder(this, resources, log);
         locks = new LockScheduler(
                 resources,
+                pools,
                 (pledge, change) -> recordEvent(getRound(pledge), pledge, new PledgeEvent.LockStateChanged(change)),
                 this::recordReport);
         restorePledges(liveRounds);
@@ -80,6 +83,14 @@ final class EscrowRecorder {
         resource.restoreGrant(
                 Objects.requireNonNull(rounds.find(row.getRoundId())).getPledges(), row);
         locks.scheduleTimer(resource);
+    }
+
+    PoolRecorder getPools() {
+        return pools;
+    }
+
+    LockScheduler getLocks() {
+        return locks;
     }
 
     DeferredHolds getHolds() {
@@ -111,8 +122,10 @@ final class EscrowRecorder {
                     .filter(grant -> grant.getConsumedKw() > 0)
                     .forEach(grant -> previousFreeKw.put(grant, grant.getUnlockedKw()));
         }
+        Runnable poolRestoration = event.hasResourcePut() ? pools.prepareRestoration(resource) : () -> {};
         appendEvent(resource, fields -> fields.writeFields(event));
         resources.applyEvent(resource, event);
+        poolRestoration.run();
         previousFreeKw.forEach((grant, freeKw) -> restoreConsumedKw(grant, freeKw - grant.getUnlockedKw()));
         resources.updateIndexes(resource);
         if (event.hasResourcePut()) {
@@ -428,6 +441,10 @@ final class EscrowRecorder {
     }
 
     private void recordGrantEvent(ResourceActor resource, RoundPledges round, EscrowEvent event) {
+        if (event.hasPoolChanged()) {
+            pools.recordEvent(resource, event);
+            return;
+        }
         appendEvent(resource, fields -> fields.writeFields(event));
         resource.applyGrantEvent(round, event);
         long consumedKw = event.getGrantRequested().getConsumedKw();
@@ -457,7 +474,7 @@ final class EscrowRecorder {
         return appendEvent(resource, fields -> EscrowEventCodec.writePledgeEvent(fields, pledge.getNameBytes(), event));
     }
 
-    private long appendEvent(ResourceActor resource, WireBody event) {
+    long appendEvent(ResourceActor resource, WireBody event) {
         resources.markChanged(resource);
         return log.append(resource, Event.KindCase.ESCROW, event);
     }

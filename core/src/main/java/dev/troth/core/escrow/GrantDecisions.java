@@ -79,6 +79,9 @@ final class GrantDecisions {
     static List<GrantChange> decideOutcome(
             RoundPledges round, List<OwnPledge> pledges, List<PledgeEvent.Resolved> resolutions)
             throws InvalidMessageException {
+        if (round.isPooled()) {
+            return PoolDebits.decideOutcome(round, pledges, resolutions);
+        }
         List<Grant> grants = round.listGrants();
         Map<Integer, Usage> usageByResource = grants.isEmpty() ? Map.of() : new LinkedHashMap<>();
         for (Grant grant : grants) {
@@ -153,6 +156,9 @@ final class GrantDecisions {
 
     /** Ends each grant of an abandoned round. The home may have committed all of it. */
     static List<GrantChange> consumeGrants(RoundPledges round) {
+        if (round.isPooled()) {
+            return PoolDebits.consumePools(round);
+        }
         return round.listGrants().stream()
                 .map(grant -> new GrantChange(
                         grant.resource,

@@ -114,6 +114,7 @@ final class GrantPass {
     /** Whether an intent also precedes the earlier claims, and names its round as a taker. */
     private final boolean honoursIntents;
 
+    private final List<PoolDemand> poolDemands;
     private final List<Claim> claims;
     private final long nowMillis;
     private final boolean awaitsRequests;
@@ -126,7 +127,9 @@ final class GrantPass {
     private long pledgeCount;
     private long reportCount;
 
-    GrantPass(ResourceActor resource, long nowMillis, Rules rules) {
+    /** @param poolDemands by priority */
+    GrantPass(ResourceActor resource, List<PoolDemand> poolDemands, long nowMillis, Rules rules) {
+        this.poolDemands = poolDemands;
         this.resource = resource;
         Holdings holdings = resource.getHoldings();
         capacity = holdings.getCapacity();
@@ -146,7 +149,7 @@ final class GrantPass {
                     .filter(requests -> requests.waitingKw > 0)
                     .forEach(requests -> lockDemands.add(new Demand(null, requests.window, requests.waitingKw)));
         }
-        Collection<Grant> grants = resource.hasLockRequests()
+        Collection<Grant> grants = resource.hasLockRequests() || !poolDemands.isEmpty()
                 ? holdings.getGrants().listByPriority()
                 : holdings.getGrants().listUnsettled(capacity);
         claims = new ArrayList<>(grants.size());
@@ -160,7 +163,9 @@ final class GrantPass {
 
     /** Records up to {@code reportLimit} changed reports in priority order, and returns whether those were all. */
     boolean run(long reportLimit, BiConsumer<Grant, GrantReport> recorder) {
+        poolDemands.forEach(pool -> capacity.add(pool.declined(), 0, 1, 0));
         computeEstimates();
+        poolDemands.forEach(pool -> capacity.add(pool.declined(), 0, -1, 0));
         computeShares();
         // A claim that has just got its share demands no recall any longer.
         while (raiseGrants() && claims.stream().anyMatch(claim -> claim.shareKw < claim.grantedKw)) {
@@ -204,6 +209,7 @@ final class GrantPass {
         return claims.size()
                 + (pledgeCount + resource.getHoldings().getGrants().size()) / PLEDGES_PER_VISIT
                 + lockRequests.size()
+                + poolDemands.size()
                 + waiterCount
                 + scanVisitCount
                 + queue.precommitted.size()
@@ -252,8 +258,18 @@ final class GrantPass {
     private void computeShares() {
         WindowUnion demanded = new WindowUnion();
         int demandCount = 0;
+        int poolCount = 0;
         claims.forEach(claim -> enterKw(claim, honoursIntents ? claim.intendedKw : 0));
+        poolDemands.forEach(pool -> capacity.add(pool.releasable(), 0, 0, -1));
         for (Claim claim : claims) {
+            while (poolCount < poolDemands.size() && poolDemands.get(poolCount).precedes(claim.grant.round)) {
+                PoolDemand pool = poolDemands.get(poolCount++);
+                pool.demand()
+                        .getExcessOver(pool.releasable())
+                        .listSegments()
+                        .forEach(lacking -> demanded.add(capacity.getConflictSpan(lacking.window())));
+                capacity.add(pool.demand(), 0, 0, 1);
+            }
             while (demandCount < lockDemands.size()
                     && lockDemands.get(demandCount).precedes(claim)) {
                 Demand demand = lockDemands.get(demandCount++);
@@ -270,6 +286,8 @@ final class GrantPass {
             }
             enterKw(claim, claim.shareKw);
         }
+        poolDemands.subList(0, poolCount).forEach(pool -> capacity.add(pool.demand(), 0, 0, -1));
+        poolDemands.forEach(pool -> capacity.add(pool.releasable(), 0, 0, 1));
         lockDemands.subList(0, demandCount).forEach(demand -> capacity.add(demand.window(), 0, 0, -demand.kw()));
     }
 
@@ -312,7 +330,8 @@ final class GrantPass {
             List<SharedClaim> unrequested = all.stream()
                     .filter(claim -> nowMillis >= claim.round.getDeadlineMillis() - MAX_LEAD_MILLIS
                             && nowMillis < claim.round.getDeadlineMillis() + REQUEST_WAIT_MILLIS
-                            && holdings.getGrants().find(claim.round) == null)
+                            && holdings.getGrants().find(claim.round) == null
+                            && (!claim.round.isPooled() || holdings.getPools().find(claim.round.getPoolKey()) == null))
                     .sorted(Comparator.comparing(claim -> claim.round, RoundPledges.PRIORITY))
                     .toList();
             scanVisitCount += unrequested.size();

@@ -2,7 +2,10 @@ package dev.troth.core.escrow;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.owner.grant.Pool;
+import dev.troth.core.owner.grant.ResourcePools;
 import dev.troth.core.owner.resource.GroupEscrow;
+import dev.troth.core.pool.Profile;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.Commitment;
@@ -10,12 +13,15 @@ import dev.troth.proto.CommitmentRow;
 import dev.troth.proto.CommitmentsPruned;
 import dev.troth.proto.PeriodEnergy;
 import dev.troth.proto.PledgeGroup;
+import dev.troth.proto.PoolChanged;
+import dev.troth.proto.PoolRow;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourcePut;
 import dev.troth.proto.ResourceRow;
 import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Window;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -37,6 +43,7 @@ final class Holdings {
     private SharedClaims claims = SharedClaims.NONE;
     private int sharedPledgeCount;
     private Grants grants = Grants.NONE;
+    private ResourcePools pools = ResourcePools.NONE;
     /** Null while there is no group. */
     private @Nullable GroupHolds groups;
 
@@ -77,6 +84,9 @@ final class Holdings {
         for (Grant grant : grants.listByPriority()) {
             result.add(grant.getWindow(), 0, 0, withDeclined ? grant.getHeldKw() : grant.getUndeclinedKw());
         }
+        for (Pool pool : pools.listByPriority()) {
+            result.add(withDeclined ? pool.getOccupied() : getUndeclined(pool), 0, 0, 1);
+        }
         return result;
     }
 
@@ -99,7 +109,10 @@ final class Holdings {
         long committedKw = pledge.getConsumedKw();
         if (pledge.isShared()) {
             if (committedKw != 0) {
-                addCommitment(reservations.getOrCreate(pledge.getWindow()), pledge.getRound(), committedKw);
+                addCommitment(
+                        reservations.getOrCreate(pledge.getWindow()),
+                        pledge.getRound().getId(),
+                        committedKw);
             }
             int liveCount = (after.live() ? 1 : 0) - (before.live() ? 1 : 0);
             sharedPledgeCount += liveCount;
@@ -115,7 +128,7 @@ final class Holdings {
         } else {
             Reservation reservation = reservations.getOrCreate(pledge.getWindow());
             if (committedKw != 0) {
-                addCommitment(reservation, pledge.getRound(), committedKw);
+                addCommitment(reservation, pledge.getRound().getId(), committedKw);
             }
             PledgeGroup group = pledge.findGroup();
             if (group != null) {
@@ -153,17 +166,83 @@ final class Holdings {
         }
     }
 
+    void restorePool(PoolRow row) {
+        capacity.add(getOrCreatePools().restoreRow(row), 0, 0, 1);
+    }
+
+    /** @param roundId that of the event, if it has one */
+    void applyPoolEvent(PoolChanged event, String roundId) {
+        ResourcePools.Change change = getOrCreatePools().applyEvent(event, roundId);
+        for (Profile.Segment step : change.addedKw().listSegments()) {
+            capacity.add(step.window(), 0, 0, step.kw());
+            if (step.kw() < 0) {
+                pruning.endLivePledge(step.window());
+            }
+        }
+        for (Profile.Segment step : change.consumed().listSegments()) {
+            addDeclinedCommitment(change.roundId(), step.window(), step.kw());
+        }
+    }
+
+    /** Returns the part of what {@code pool} holds that prevents lower limits. */
+    Profile getUndeclined(Pool pool) {
+        return pool.getDeclined().isZero() ? pool.getHeld() : pool.getUndeclined(sumPledges(pool));
+    }
+
+    /** Returns the live pledges of the rounds of {@code pool} that can use what it occupies. */
+    Profile sumPledges(Pool pool) {
+        List<Profile> pledged = new ArrayList<>();
+        streamClaims(pool).forEach(claim -> pledged.add(Profile.of(claim.round.getWindow(), claim.sharedKw)));
+        return Profile.sum(pledged);
+    }
+
+    /** Returns the claims of the pool's rounds that can use what it holds, by priority. */
+    Stream<SharedClaim> streamClaims(Pool pool) {
+        List<SharedClaim> own = new ArrayList<>();
+        if (!pool.getOccupied().isZero()) {
+            claims.streamOverlapping(pool.getOccupied().getSpan())
+                    .forEach(claimed -> claimed.visitClaims(claim -> {
+                        if (claim.round.getPoolKey().equals(pool.getKey())
+                                && grants.find(claim.round) == null
+                                && !claim.round.hasDeferredHolds()) {
+                            own.add(claim);
+                        }
+                    }));
+        }
+        return own.stream().sorted(Comparator.comparing(claim -> claim.round, RoundPledges.PRIORITY));
+    }
+
+    /** Returns the steps of what the pools occupy. */
+    Stream<Profile.Segment> streamPooledKw() {
+        return pools.listByPriority().stream().flatMap(pool -> pool.getOccupied().listSegments().stream());
+    }
+
+    ResourcePools getPools() {
+        return pools;
+    }
+
     /** Turns {@code kw} that a grant has just freed into a declined commitment. */
     void addDeclinedCommitment(RoundPledges round, long kw) {
-        addDeclinedCommitment(round, round.getWindow(), kw);
+        addDeclinedCommitment(round.getId(), round.getWindow(), kw);
     }
 
     void addDeclinedCommitment(RoundPledges round, Window window, long kw) {
+        addDeclinedCommitment(round.getId(), window, kw);
+    }
+
+    private void addDeclinedCommitment(String roundId, Window window, long kw) {
         if (kw > 0) {
-            addCommitment(reservations.getOrCreate(window), round, kw);
+            addCommitment(reservations.getOrCreate(window), roundId, kw);
             capacity.add(window, kw, 0, 0);
             declineCommitment(window, kw);
         }
+    }
+
+    private ResourcePools getOrCreatePools() {
+        if (pools.equals(ResourcePools.NONE)) {
+            pools = new ResourcePools();
+        }
+        return pools;
     }
 
     /** Reverses {@link #addDeclinedCommitment}. The round's grant keeps the commitment from being pruned. */
@@ -251,7 +330,7 @@ final class Holdings {
         if (!hasClaims()) {
             claims = SharedClaims.NONE;
         }
-        if (!capacity.isCompact() && isCompact() && grants.isEmpty()) {
+        if (!capacity.isCompact() && isCompact() && grants.isEmpty() && pools.isEmpty()) {
             capacity = createCapacity(limits, capacity.listPrunedEnergy(), /* withDeclined= */ true);
         }
     }
@@ -261,7 +340,11 @@ final class Holdings {
         return getWindowCount() + limits.terms().getScheduleCount() <= MAX_COMPACT_WINDOW_COUNT;
     }
 
-    void captureGrants(List<RowSource> sources) {
+    void captureGrants(String resourceId, List<RowSource> sources) {
+        if (!pools.equals(ResourcePools.NONE)) {
+            pools.captureChanges(resourceId, sources);
+            pools = pools.isEmpty() ? ResourcePools.NONE : pools;
+        }
         if (!grants.equals(Grants.NONE)) {
             grants.captureChanges(sources);
             grants = grants.isEmpty() ? Grants.NONE : grants;
@@ -323,7 +406,8 @@ final class Holdings {
     boolean overlaps(Window span) {
         return reservations.streamOverlapping(span).findAny().isPresent()
                 || claims.streamOverlapping(span).findAny().isPresent()
-                || grants.streamOverlapping(span).findAny().isPresent();
+                || grants.streamOverlapping(span).findAny().isPresent()
+                || streamPooledKw().anyMatch(step -> Windows.overlap(step.window(), span));
     }
 
     /** Prefetches the objects that every change reads, and through which {@link #prefetchWindow} reaches the arrays. */
@@ -375,9 +459,8 @@ final class Holdings {
         markChanged(reservation);
     }
 
-    private void addCommitment(Reservation reservation, RoundPledges round, long kw) {
-
-        reservation.addCommitment(round.getId(), kw);
+    private void addCommitment(Reservation reservation, String roundId, long kw) {
+        reservation.addCommitment(roundId, kw);
         pruning.addCommitment(reservation.window);
         markChanged(reservation);
     }

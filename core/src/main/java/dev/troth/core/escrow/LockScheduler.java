@@ -36,6 +36,7 @@ final class LockScheduler {
     private static final long MAX_CHANGES_PER_PASS = 20_000;
 
     private final Resources resources;
+    private final PoolRecorder pools;
     private final BiConsumer<OwnPledge, LockChanged> recorder;
     private final BiConsumer<Grant, GrantReport> reportRecorder;
     private final TimerQueue<ResourceActor> timers = new TimerQueue<>();
@@ -46,9 +47,11 @@ final class LockScheduler {
     /** @param recorder logs and applies a change, and then calls {@link #requestPass} */
     LockScheduler(
             Resources resources,
+            PoolRecorder pools,
             BiConsumer<OwnPledge, LockChanged> recorder,
             BiConsumer<Grant, GrantReport> reportRecorder) {
         this.resources = resources;
+        this.pools = pools;
         this.recorder = recorder;
         this.reportRecorder = reportRecorder;
     }
@@ -65,7 +68,7 @@ final class LockScheduler {
 
     /** As above, after an event that changes only what {@code window} has. */
     void requestPass(ResourceActor resource, Window window, long nowMillis) {
-        if (!resource.hasGrants() || resource.awaitsCapacity(window)) {
+        if (!resource.hasGrants() || resource.awaitsCapacity(window) || resource.hasPools()) {
             requestPass(resource, nowMillis);
         } else {
             scheduleTimer(resource);
@@ -94,7 +97,7 @@ final class LockScheduler {
         boolean boundsVotes = block.rules().has(Feature.BOUNDED_VOTE_BYTES);
         ResourceActor resource;
         while (remainingWork > 0
-                && !(boundsVotes && answerBytes >= MAX_ANSWER_BYTES)
+                && !(boundsVotes && answerBytes + pools.getReportBytes() >= MAX_ANSWER_BYTES)
                 && (resource = timers.pollDue(nowMillis)) != null) {
             holds.endHoldsBeforePass(resource);
             boolean complete = true;
@@ -119,13 +122,18 @@ final class LockScheduler {
                 visitCount += pass.getVisitCount();
             }
             if (complete && resource.hasGrants()) {
-                GrantPass pass = new GrantPass(resource, nowMillis, block.rules());
+                GrantPass pass = new GrantPass(resource, pools.listDemands(resource), nowMillis, block.rules());
                 complete = pass.run(MAX_CHANGES_PER_PASS, this::recordReport);
                 // The reports can end a demand that blocks a lock request, or show that a lock must be recalled.
                 complete = complete && demands.equals(GrantDemand.listAll(resource, block));
                 repeatMillis = pass.getRepeatMillis();
                 remainingWork -= pass.getReportCount() + pass.getVisitCount();
                 visitCount += pass.getVisitCount();
+            }
+            if (complete && resource.hasUnsatisfiedPool()) {
+                long poolVisitCount = pools.runPass(resource);
+                remainingWork -= poolVisitCount;
+                visitCount += poolVisitCount;
             }
             remainingWork -= demandVisitCount;
             visitCount += demandVisitCount;
@@ -147,7 +155,7 @@ final class LockScheduler {
     }
 
     private static boolean hasRequests(ResourceActor resource) {
-        return resource.hasLockRequests() || resource.hasGrants();
+        return resource.hasLockRequests() || resource.hasGrants() || resource.hasUnsatisfiedPool();
     }
 
     private static long getNextTimeoutMillis(ResourceActor resource) {

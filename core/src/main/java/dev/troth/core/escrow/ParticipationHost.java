@@ -53,7 +53,7 @@ public final class ParticipationHost {
 
     private final String organizationId;
     private final StateReader store;
-    private final IntFunction<String> resourceIds;
+    private final IntFunction<ResourceActor> resourcesByNumber;
     private final EventLog log;
     private final ActorTable<Participation> rounds;
     private final NavigableSet<Participation> undecided = new TreeSet<>(Participation.PRIORITY);
@@ -103,7 +103,7 @@ public final class ParticipationHost {
         this.organizationId = organizationId;
         this.store = store;
         this.log = log;
-        resourceIds = resources::getId;
+        resourcesByNumber = resources::getResource;
         this.decidedCount = decidedCount;
         this.maxRoundBytes = maxRoundBytes;
         undecidedCounts = new UndecidedCounts(resources.getLimits().minCommonDeadlineRoundCount());
@@ -353,7 +353,7 @@ public final class ParticipationHost {
     }
 
     private Participation createRound(ParticipationRow row, Window window) {
-        return new Participation(row, new RoundPledges(row, window, store, resourceIds));
+        return new Participation(row, new RoundPledges(row, window, store, resourcesByNumber));
     }
 
     private void removeDecided() {

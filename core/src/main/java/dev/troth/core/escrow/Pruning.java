@@ -109,7 +109,13 @@ final class Pruning {
         reservations.stream().filter(Reservation::hasPledges).forEach(held -> spans.add(toSpan.apply(held.window)));
         claims.forEach(claimed -> spans.add(toSpan.apply(claimed.getWindow())));
         holdings.getGrants().streamOverlapping(past).forEach(grant -> spans.add(toSpan.apply(grant.getWindow())));
-        return reservations.size() + claims.size() + holdings.getGrants().size();
+        holdings.streamPooledKw()
+                .filter(step -> Windows.overlap(step.window(), past))
+                .forEach(step -> spans.add(toSpan.apply(step.window())));
+        return reservations.size()
+                + claims.size()
+                + holdings.getGrants().size()
+                + holdings.getPools().size();
     }
 
     private static long roundDownToInterval(long millis) {

@@ -1,6 +1,8 @@
 package dev.troth.core.escrow;
 
+import dev.troth.core.owner.grant.Pool;
 import dev.troth.core.owner.resource.GroupEscrow;
+import dev.troth.core.pool.Profile;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.validation.Limits;
@@ -16,6 +18,7 @@ import dev.troth.proto.RoundCommitment;
 import dev.troth.proto.Window;
 import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -90,6 +93,7 @@ final class ResourceSnapshot implements ResourceView {
                 grantedKwByWindow.merge(grant.getWindow(), grant.getHeldKw(), Long::sum);
             }
         }
+        holdings.streamPooledKw().forEach(step -> grantedKwByWindow.merge(step.window(), step.kw(), Long::sum));
         entryCount = holdings.getWindowCount()
                 + grantedKwByWindow.size()
                 + holdings.getSharedPledgeCount()
@@ -302,6 +306,9 @@ final class ResourceSnapshot implements ResourceView {
     }
 
     private static List<EscrowHolder> listHolders(Holdings holdings, long nowMillis) {
+        Map<SharedClaim, Long> pooledKwByClaim = new HashMap<>();
+        List<EscrowHolder> unassigned = new ArrayList<>();
+        holdings.getPools().listByPriority().forEach(pool -> dividePool(holdings, pool, pooledKwByClaim, unassigned));
         // Stream.concat buffers a whole inner stream of a flatMap, so each operand needs its own limit.
         Stream<EscrowHolder> live = Stream.concat(
                 holdings.getReservations().stream()
@@ -312,8 +319,9 @@ final class ResourceSnapshot implements ResourceView {
                         .limit(MAX_COPIED_HOLDER_COUNT),
                 holdings.getClaims().getWindows().stream()
                         .flatMap(claimed -> claimed.listLargestFirst().stream())
-                        .flatMap(claim ->
-                                describeClaim(claim, holdings.getGrants().find(claim.round)).stream())
+                        .flatMap(claim -> describeClaim(
+                                claim, holdings.getGrants().find(claim.round), pooledKwByClaim.getOrDefault(claim, 0L))
+                                .stream())
                         .limit(MAX_COPIED_HOLDER_COUNT));
         Stream<EscrowHolder> withoutPledges = holdings.getGrants().listByPriority().stream()
                 .filter(grant -> grant.getHeldKw() > 0 && holdings.getClaims().find(grant.round) == null)
@@ -322,15 +330,37 @@ final class ResourceSnapshot implements ResourceView {
                 .streamEndingAfter(nowMillis)
                 .filter(reservation -> reservation.committedKw > 0)
                 .flatMap(reservation -> describeCommitments(reservation).stream());
-        return Stream.concat(Stream.concat(live, withoutPledges), committed)
+        return Stream.concat(Stream.concat(live, Stream.concat(withoutPledges, unassigned.stream())), committed)
                 .limit(MAX_COPIED_HOLDER_COUNT)
                 .toList();
     }
 
+    /** Only the home knows which of its rounds a pool is for. The view gives it to them by priority, and the rest to none. */
+    private static void dividePool(
+            Holdings holdings, Pool pool, Map<SharedClaim, Long> kwByClaim, List<EscrowHolder> unassigned) {
+        Profile remaining = pool.getHeld();
+        for (SharedClaim claim : holdings.streamClaims(pool).toList()) {
+            long kw = Math.min(claim.sharedKw, remaining.getMinKw(claim.round.getWindow()));
+            if (kw >= claim.getSmallestKw()) {
+                kwByClaim.put(claim, kw);
+                remaining = remaining.subtract(Profile.of(claim.round.getWindow(), kw));
+            }
+        }
+        for (Profile.Segment step :
+                remaining.add(pool.getOccupied()).subtract(pool.getHeld()).listSegments()) {
+            unassigned.add(EscrowHolder.newBuilder()
+                    .setKw(step.kw())
+                    .setWindow(step.window())
+                    .setEscrow(Escrow.ESCROW_SHARED)
+                    .setLocked(true)
+                    .build());
+        }
+    }
+
     /** The home chooses among the pledges of a partial grant. The view shows the earliest that fit as locked. */
-    private static List<EscrowHolder> describeClaim(SharedClaim claim, @Nullable Grant grant) {
+    private static List<EscrowHolder> describeClaim(SharedClaim claim, @Nullable Grant grant, long pooledKw) {
         List<EscrowHolder> holders = new ArrayList<>();
-        long remainingKw = grant == null || claim.round.hasDeferredHolds() ? 0 : grant.getGrantedKw();
+        long remainingKw = claim.round.hasDeferredHolds() ? 0 : grant == null ? pooledKw : grant.getGrantedKw();
         for (OwnPledge pledge : claim.streamPledges()
                 .filter(live -> !DeferredReleases.isReleased(live))
                 .limit(MAX_COPIED_HOLDER_COUNT)

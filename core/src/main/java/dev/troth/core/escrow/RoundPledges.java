@@ -3,6 +3,9 @@ package dev.troth.core.escrow;
 import com.google.protobuf.ByteString;
 import dev.troth.core.escrow.page.PledgeField;
 import dev.troth.core.escrow.page.PledgePages;
+import dev.troth.core.owner.grant.PoolKey;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Prefetcher;
 import dev.troth.core.store.StateReader;
 import dev.troth.core.validation.Limits;
@@ -10,6 +13,7 @@ import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.Window;
+import dev.troth.protocol.Identifiers;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,12 +36,14 @@ final class RoundPledges extends PledgePages {
     /** The time that a round needs after a wait, for a report and a probe. */
     private static final long DECISION_MARGIN_MILLIS = 2_000;
 
-    private final IntFunction<String> resourceIds;
+    private final IntFunction<ResourceActor> resources;
     private final RoundTerms terms;
     private final Window window;
     private final long deadlineMillis;
     private final boolean hasIntervals;
 
+    private final boolean isPooled;
+    private @Nullable PoolKey poolKey;
     private boolean closing;
     private int acceptedCount;
     private long pledgedKw;
@@ -65,19 +71,33 @@ final class RoundPledges extends PledgePages {
 
     /**
      * @param window equal to that of the row's terms
-     * @param resourceIds returns the id of the resource that has a number
+     * @param resources returns the resource that has a number
      */
-    RoundPledges(ParticipationRow row, Window window, StateReader store, IntFunction<String> resourceIds) {
+    RoundPledges(ParticipationRow row, Window window, StateReader store, IntFunction<ResourceActor> resources) {
         super(row, store);
-        this.resourceIds = resourceIds;
+        this.resources = resources;
         this.window = window;
         terms = row.getTerms();
         hasIntervals = terms.hasIntervals();
         deadlineMillis = row.getTerms().getDeadlineMillis();
+        isPooled = Rules.decode(row.getRulesVersion()).has(Feature.POOLED_GRANTS);
         closing = row.getClosing();
         acceptedCount = row.getAcceptedCount();
         pledgedKw = row.getPledgedKw();
         answeredCount = row.getOfferedCount();
+    }
+
+    /** Returns whether the round's shared pledges are granted through pools. */
+    boolean isPooled() {
+        return isPooled;
+    }
+
+    PoolKey getPoolKey() {
+        if (poolKey == null) {
+            poolKey = new PoolKey(
+                    deadlineMillis, Identifiers.getOrganizationId(getId()).intern());
+        }
+        return poolKey;
     }
 
     long getGraceEndMillis() {
@@ -240,7 +260,11 @@ final class RoundPledges extends PledgePages {
     }
 
     String getResourceId(int resourceNumber) {
-        return resourceIds.apply(resourceNumber);
+        return getResource(resourceNumber).getId();
+    }
+
+    ResourceActor getResource(int resourceNumber) {
+        return resources.apply(resourceNumber);
     }
 
     Window getWindow() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The claims on one resource for exactly one window. Only firm pledges, refusals and views need them in order, so a
@@ -80,6 +81,14 @@ final class WindowClaims extends WindowMap.Node<WindowClaims> {
         if (claim.rank != null) {
             remove(claim);
             add(claim);
+        }
+    }
+
+    /** The order differs between replicas. */
+    void visitClaims(Consumer<SharedClaim> visitor) {
+        unsorted.forEach(visitor);
+        if (!sorted.isEmpty()) {
+            sorted.values().forEach(visitor);
         }
     }
 

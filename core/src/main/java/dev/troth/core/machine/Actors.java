@@ -74,7 +74,8 @@ final class Actors {
         registry = new RegistryHost(organizationId, store, log, streams, organization, new ResourceUsage(resources));
         forwarding = new OutcomeForwarding(organizationId, log, streams, participations);
         summaries = new PostponedSummaries(limits.maxImmediateAppliedCount());
-        escrow = new EscrowHost(store, log, streams, probes, resources, participations, liveRounds);
+        escrow = new EscrowHost(
+                store, log, streams, probes, resources, participations, liveRounds, machineRow.getPoolHolders());
     }
 
     long getChargedBytes() {
@@ -108,6 +109,7 @@ final class Actors {
         registry.captureChanges(height, sources);
         rounds.getTable().captureChanges(height, sources);
         rounds.getWarnings().captureChanges(sources);
+        rounds.getPools().captureChanges(sources);
         participations.captureChanges(height, sources);
         escrow.captureChanges(height, sources);
     }

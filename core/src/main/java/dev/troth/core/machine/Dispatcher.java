@@ -131,6 +131,7 @@ final class Dispatcher {
         }
         actors.escrow.declineDueEffects(StateMachine.DEFAULT_TIMER_WORK);
         actors.escrow.expireAcknowledgements(StateMachine.DEFAULT_TIMER_WORK);
+        actors.escrow.getPools().monitorHolders();
         exchangeLocalMessages();
         long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
         if (input.isBehindStall()) {
@@ -154,6 +155,7 @@ final class Dispatcher {
             actors.rounds.getWarnings().fireTimers(warningWork);
             actors.escrow.monitorHomes(warningWork);
         }
+        sendPoolMessages();
         actors.escrow.getLossReports().reportLosses(actors.organization.getRetirements()::listActivePeers);
         actors.escrow.pruneCommitments();
     }
@@ -214,8 +216,20 @@ final class Dispatcher {
     private void exchangeLocalMessages() {
         deliverLocalMessages();
         do {
+            actors.rounds.getPools().exchangeOwnRequests();
+            deliverLocalMessages();
             actors.escrow.grantLocks();
         } while (deliverLocalMessages());
+    }
+
+    /** Sends each peer at most one request and one report for each deadline. They follow the block's outcomes. */
+    private void sendPoolMessages() {
+        if (!actors.log.getRules().has(Feature.POOLED_GRANTS)) {
+            return;
+        }
+        actors.rounds.getPools().sendRequests();
+        exchangeLocalMessages();
+        actors.escrow.getPools().sendReports(/* includesPeers= */ true);
     }
 
     private void deliverMessage(PreparedInput.Message message) {
@@ -313,6 +327,10 @@ final class Dispatcher {
                 actors.escrow.handleClosureEntry(inbound, entry);
             } else if (InputPreparer.isAddressedToHome(message)) {
                 actors.rounds.handleMessage(inbound);
+            } else if (message.hasPoolRequests()) {
+                actors.escrow.getPools().handleRequests(inbound.sender(), message.getPoolRequests());
+            } else if (message.hasPoolReports()) {
+                actors.rounds.getPools().handleReports(inbound.sender(), message.getPoolReports());
             } else if (message.hasProbe()) {
                 actors.probes.answerProbe(inbound);
             } else if (message.hasProbeAnswer()) {

@@ -140,11 +140,17 @@ final class InputPreparer {
                     ADMITTED,
                     REGISTRY,
                     GRANT_REQUESTS,
+                    POOL_REQUESTS,
+                    POOL_REPORTS,
                     CONTROL,
                     PROBE,
                     PROBE_ANSWER,
                     KIND_NOT_SET -> false;
         };
+    }
+
+    private static boolean isPoolMessage(StreamMessage message) {
+        return message.hasPoolRequests() || message.hasPoolReports();
     }
 
     private PreparedInput.Messages prepareDelivery(Delivery delivery) {
@@ -227,7 +233,11 @@ final class InputPreparer {
         if (message.getFreshnessCount() > 0 || !message.getApplied().getHomeId().isEmpty()) {
             return "an organization sends freshness and applied.home_id only to itself";
         }
-        if (inbound.roundId().isEmpty() && !message.hasControl() && !message.hasProbe() && !message.hasProbeAnswer()) {
+        if (inbound.roundId().isEmpty()
+                && !message.hasControl()
+                && !message.hasProbe()
+                && !message.hasProbeAnswer()
+                && !isPoolMessage(message)) {
             return "round_name is not a valid name";
         }
         ApiError error = switch (message.getKindCase()) {

@@ -56,6 +56,7 @@ final class RetirementSteps {
                 work += WORK_PER_ROUND + ParticipationViews.getOfferedCount(round);
                 abandonRound(actors, round, informedIds);
             }
+            actors.escrow.getPools().retireHome(peerId);
             // No answer will count, so the effects of that home's finalized rounds get their warning.
             actors.probes.requestProbe(peerId);
             retirements.completeRetirement(peerId);

@@ -188,6 +188,7 @@ public final class StateMachine {
                 Math.min(heartbeatMillis, actors.probes.getRefresher().getNextTimerMillis(timeMillis));
         probeMillis =
                 Math.min(probeMillis, actors.rounds.getCommonDeadlines().getNextTimerMillis(timeMillis, actors.probes));
+        probeMillis = Math.min(probeMillis, actors.rounds.getPools().getNextTimerMillis(timeMillis));
         long outcomeMillis = actors.rounds.getPostponedOutcomes().getNextTimerMillis();
         return Math.min(
                 Math.min(probeMillis, outcomeMillis),
@@ -303,7 +304,9 @@ public final class StateMachine {
 
     private List<RowSource> captureChanges(long height) {
         MachineRow row = actors.clock
-                .writeTo(actors.participations.getDeliveryEnd().writeTo(MachineRow.newBuilder()))
+                .writeTo(actors.participations
+                        .getDeliveryEnd()
+                        .writeTo(actors.escrow.getPools().writeTo(MachineRow.newBuilder())))
                 .setTimeMillis(timeMillis)
                 .setLeaderTerm(leaderTerm)
                 .setPledgeMemoryGib(actors.resources.captureMemorySetting())

@@ -127,7 +127,8 @@ public final class AcceptedPledges implements ClosingPledges {
     }
 
     /** Returns the work of solving the round, in ordinary pledges. A large condition counts as many. */
-    int estimateSolverWork() {
+    @Override
+    public int estimateSolverWork() {
         return (int) Math.max(size, offerBytes / ORDINARY_OFFER_BYTES);
     }
 

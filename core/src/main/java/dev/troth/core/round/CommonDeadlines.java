@@ -64,6 +64,10 @@ public final class CommonDeadlines {
         return waitsByDeadline.keySet().stream().anyMatch(pendingCountByDeadline::containsKey);
     }
 
+    boolean hasPendingRound(long deadlineMillis) {
+        return pendingCountByDeadline.containsKey(deadlineMillis);
+    }
+
     boolean contains(long deadlineMillis) {
         return !waitsByDeadline.isEmpty() && waitsByDeadline.containsKey(deadlineMillis);
     }

@@ -1,10 +1,7 @@
 package dev.troth.core.round;
 
 import dev.troth.core.actor.TimerQueue;
-import dev.troth.core.closing.ClosingEvaluation;
-import dev.troth.core.closing.ClosingWait;
-import dev.troth.core.closing.EarlyGrants;
-import dev.troth.core.closing.GrantOutcomes;
+import dev.troth.core.closing.GrantRules;
 import dev.troth.core.closing.HomeContext;
 import dev.troth.core.closing.Wait;
 import dev.troth.core.probe.PeerProbes;
@@ -25,9 +22,7 @@ enum GrantProtocol implements RoundProtocol {
                     ? new DecidedEvaluation(round, home).decideNextEvent()
                     : new ContingencyRules(round, contingency, home).decideNextEvent();
         }
-        return home.nowMillis() < round.getDeadlineMillis()
-                ? EarlyGrants.decideNextEvent(round, home)
-                : ClosingEvaluation.decideNextEvent(round, home);
+        return GrantRules.of(round).decideNextEvent(round, home);
     }
 
     @Override
@@ -38,7 +33,7 @@ enum GrantProtocol implements RoundProtocol {
                     ? new DecidedEvaluation(round, home).beginWait(probes)
                     : new ContingencyRules(round, contingency, home).beginWait(probes);
         }
-        return round.isOpen() ? EarlyGrants.beginWait(round, home, probes) : ClosingWait.beginWait(round, home, probes);
+        return GrantRules.of(round).beginWait(round, home, probes);
     }
 
     @Override
@@ -51,6 +46,6 @@ enum GrantProtocol implements RoundProtocol {
 
     @Override
     public RoundEvent abortRound(RoundActor round, AbortReason reason, HomeContext home) {
-        return GrantOutcomes.abortRound(round, reason, home);
+        return GrantRules.of(round).abortRound(round, reason, home);
     }
 }

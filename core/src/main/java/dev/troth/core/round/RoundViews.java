@@ -54,6 +54,7 @@ public final class RoundViews {
             view.setStatus(ROUND_STATUS_CLOSING);
         } else if (round.isClosingWithGrants()) {
             owing = round.getClosingState().findWaitingOwners();
+            view.addAllContendedResources(round.getClosingState().listContendedResources());
             view.setStatus(ROUND_STATUS_CLOSING);
         } else if (!round.isOpen()) {
             owing = new BitSet(0);

@@ -260,6 +260,8 @@ public enum Feature {
     CHECKED_SHARING_ADVICE(6),
     /** The terms that an admin sets bound those that an agent sets. */
     RESOURCE_CEILING(2),
+    /** A home's rounds of one deadline share a grant on each resource. The round's version decides, never the block's. */
+    POOLED_GRANTS(6),
     /** In a burst, the summary of a round without a pledge of the receiver is applied in a later block. */
     POSTPONED_SUMMARIES(6),
     /** A home's outcome alone makes an owner probe that home at most every 4 s. */

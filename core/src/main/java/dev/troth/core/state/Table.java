@@ -38,6 +38,9 @@ public enum Table {
     ARCHIVED_ROUND(0x0C),
     ACCEPTED_PLEDGE_CHUNK(0x0D),
     GRANT(0x0E),
+    POOL(0x0F),
+    POOL_GROUP(0x10),
+    DEADLINE_POOLS(0x11),
     /** The id is the secret's hash, in hexadecimal. */
     TOKEN_SECRET(0x2A),
     WARNING_TIMER(0x14),

@@ -15,7 +15,17 @@ public final class Defaults {
     public static final String PRODUCT = "shed";
     public static final long GRACE_MILLIS = 3_000;
 
+    /** See {@code journal/pooled-grants.md} for the outcomes and the times of other values. */
+    private static final long PRIORITY_WAIT_MILLIS = 250;
+
     private Defaults() {}
+
+    /** The default is not filled in, because earlier releases reject certified terms that have the field. Requires a grace. */
+    public static long getPriorityWaitMillis(RoundTerms terms) {
+        return terms.getPriorityWaitMillis() != 0
+                ? terms.getPriorityWaitMillis()
+                : Math.min(PRIORITY_WAIT_MILLIS, terms.getGraceMillis());
+    }
 
     /** Returns {@code target_kw}, whose default is the largest target of the intervals. */
     static long getTargetKw(RoundTerms terms) {

@@ -66,12 +66,8 @@ final class TermsChecks {
         checkAfterDeadline("window.end", terms.getWindow().getEndMillis(), terms);
         checkOptionalName("product", terms.getProduct());
         checkNames("audience", terms.getAudienceList(), Limits.MAX_AUDIENCE_SIZE);
-        if (terms.getGraceMillis() < 0 || terms.getGraceMillis() > Limits.MAX_GRACE_MILLIS) {
-            throw new InvalidFieldException(
-                    "grace",
-                    "must be positive and at most " + Duration.ofMillis(Limits.MAX_GRACE_MILLIS) + ", but is "
-                            + Duration.ofMillis(terms.getGraceMillis()));
-        }
+        checkWait("grace", terms.getGraceMillis());
+        checkWait("priority_wait", terms.getPriorityWaitMillis());
         if (terms.getDecideByMillis() != 0) {
             checkTime("decide_by", terms.getDecideByMillis());
             checkAfterDeadline("decide_by", terms.getDecideByMillis(), terms);
@@ -164,6 +160,15 @@ final class TermsChecks {
                 throw new InvalidFieldException(
                         field, "has two entries that overlap at " + Instant.ofEpochMilli(startMillis));
             }
+        }
+    }
+
+    private static void checkWait(String field, long millis) throws InvalidFieldException {
+        if (millis < 0 || millis > Limits.MAX_GRACE_MILLIS) {
+            throw new InvalidFieldException(
+                    field,
+                    "must be positive and at most " + Duration.ofMillis(Limits.MAX_GRACE_MILLIS) + ", but is "
+                            + Duration.ofMillis(millis));
         }
     }
 }

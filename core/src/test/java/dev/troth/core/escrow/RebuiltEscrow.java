@@ -24,6 +24,7 @@ import dev.troth.proto.ParticipationEvent;
 import dev.troth.proto.ParticipationRow;
 import dev.troth.proto.ParticipationStateLogged;
 import dev.troth.proto.PledgeDetails;
+import dev.troth.proto.PoolRow;
 import dev.troth.proto.ResourceHeadRow;
 import dev.troth.proto.ResourceRow;
 import dev.troth.protocol.Identifiers;
@@ -101,7 +102,7 @@ public final class RebuiltEscrow {
         int pledgeCount = 0;
         for (ParticipationRow row : rounds) {
             checkParticipation(row);
-            pledgeCount += checkPledges(new RoundPledges(row, row.getTerms().getWindow(), liveRows, live::getId));
+            pledgeCount += checkPledges(new RoundPledges(row, row.getTerms().getWindow(), liveRows, live::getResource));
         }
         assertThat(resources.values().stream()
                         .mapToInt(RebuiltResource::getPledgeCount)
@@ -135,8 +136,7 @@ public final class RebuiltEscrow {
             row.setOutcome(state.getOutcome());
         }
         return new Participation(
-                row.build(),
-                new RoundPledges(row.build(), row.getTerms().getWindow(), participationRows, Integer::toString));
+                row.build(), new RoundPledges(row.build(), row.getTerms().getWindow(), participationRows, _ -> null));
     }
 
     private void checkParticipation(ParticipationRow liveRow) {
@@ -247,6 +247,10 @@ public final class RebuiltEscrow {
         Table.GRANT.scanRows(
                 store,
                 GrantRow.parser(),
+                row -> rowsByResource.get(row.getResourceId()).add(row));
+        Table.POOL.scanRows(
+                store,
+                PoolRow.parser(),
                 row -> rowsByResource.get(row.getResourceId()).add(row));
         return rowsByResource;
     }

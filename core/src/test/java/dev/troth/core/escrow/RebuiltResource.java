@@ -85,6 +85,8 @@ final class RebuiltResource {
                 || body.hasGrantRestoredKw()
                 || body.hasGrantEnded()) {
             actor.applyGrantEvent(rounds.get(body.getRoundId()), body);
+        } else if (body.hasPoolChanged()) {
+            actor.applyPoolEvent(body);
         } else if (body.hasPledgeState()) {
             pledgesByName.computeIfAbsent(body.getPledgeName(), _ -> restorePledge(body));
         } else {
@@ -125,7 +127,7 @@ final class RebuiltResource {
                                 .build(),
                         event.window(),
                         rows,
-                        resources::getId));
+                        resources::getResource));
     }
 
     private OwnPledge findReplaced(NewPledge event) {

@@ -47,7 +47,12 @@ class AvoidableOutcomeTest extends Scenario {
     void issuesNoEffectIfANeededOwnerStopsWhileTheRoundWaitsForCapacity() {
         Window window = createWindowAtOffsets(26_000, 34_000);
         putResources(1, "home:battery", "west:battery");
-        openRound(ROUND, createRoundTerms(800).setWindow(window).setGraceMillis(12_000));
+        openRound(
+                ROUND,
+                createRoundTerms(800)
+                        .setWindow(window)
+                        .setGraceMillis(12_000)
+                        .setPriorityWaitMillis(usesPools() ? 12_000 : 0));
         openRound(
                 "home:blocking",
                 createRoundTerms(2)

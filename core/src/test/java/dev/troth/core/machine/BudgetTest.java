@@ -156,7 +156,10 @@ class BudgetTest extends ResourceScenario {
                                 && event.getLockChanged().getState() == LockState.LOCK_STATE_RECALLED)
                         || (event.getRoundId().equals("west:other")
                                 && event.getGrantReported().getKeepKw()
-                                        < event.getGrantReported().getGrantedKw()))
+                                        < event.getGrantReported().getGrantedKw())
+                        || (event.getPoolChanged().getHomeId().equals("west")
+                                && event.getPoolChanged().getReported().hasAvailable()
+                                && !event.getPoolChanged().getReported().hasAttainable()))
                 .hasSize(expectedRecallCount);
     }
 

@@ -24,6 +24,7 @@ import dev.troth.proto.OutcomeSummary;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.SelectionLimit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -62,8 +63,10 @@ final class ClosingOracle {
     private final long deliveryLimitMillis;
     private final long decideByMillis;
     private final long limitMillis;
+    private final boolean isPooled;
     private final Map<String, ClaimModel> claims = new HashMap<>();
     private final BitSet active = new BitSet();
+    private int attempt;
     private long attemptStartMillis;
     private long backlogMillis;
     private long readyMillis;
@@ -77,6 +80,8 @@ final class ClosingOracle {
         events = home.listRoundEvents(roundId);
         terms = events.getFirst().getRound().getOpened().getTerms();
         search = new WitnessSearch(events);
+        isPooled = Rules.decode(events.getFirst().getRound().getOpened().getRulesVersion())
+                .has(Feature.POOLED_GRANTS);
         long endMillis = terms.getWindow().getEndMillis();
         boolean isLocal = IntStream.range(0, search.pledges.size())
                 .mapToObj(search::getOwnerId)
@@ -105,6 +110,11 @@ final class ClosingOracle {
         for (BlockState block : homeBlocks.subList((int) events.getFirst().getHeight() - 1, homeBlocks.size())) {
             while (remaining.getFirst().getHeight() == block.height()) {
                 RoundEvent event = remaining.removeFirst().getRound();
+                if (event.hasDecided() && isPooled) {
+                    readLimits(event, block);
+                    checkDecision(event.getDecided(), block);
+                    return;
+                }
                 if (event.hasDecided()) {
                     checkDecision(event.getDecided(), block);
                     claims.forEach((resourceId, claim) -> checkAgainstOwner(resourceId, claim, block));
@@ -112,7 +122,8 @@ final class ClosingOracle {
                 }
                 applyEvent(event, block);
             }
-            if (attemptStartMillis != 0) {
+            // Only its events state the limits of a round with pools, so LivenessOracle alone checks its waits.
+            if (attemptStartMillis != 0 && !isPooled) {
                 checkWait(block);
             }
         }
@@ -134,6 +145,7 @@ final class ClosingOracle {
                     active, index -> search.getTerms(index).getReplaces().equals(declinedId)));
             active.clear(declinedIndex);
         } else if (event.hasAttemptStarted()) {
+            attempt = event.getAttemptStarted().getAttempt();
             attemptStartMillis = block.timeMillis();
             backlogMillis = event.getAttemptStarted().getBacklogMillis();
             isGraceElapsed = false;
@@ -165,6 +177,29 @@ final class ClosingOracle {
                     claim.expectedKw = report.getExpectedKw();
                     claim.attainableKw = report.getAttainableKw();
                 }
+            }
+        }
+    }
+
+    /** The history checker compares the limits with the home's streams. */
+    private void readLimits(RoundEvent decision, BlockState block) {
+        search.sumClaims(active)
+                .forEach((resourceId, kw) -> getClaim(resourceId).countedKw.put(0L, kw));
+        long waitMillis = terms.getPriorityWaitMillis() != 0
+                ? terms.getPriorityWaitMillis()
+                : Math.min(250, terms.getGraceMillis());
+        boolean hasWaited = attempt > 1
+                || block.timeMillis() >= attemptStartMillis - backlogMillis + waitMillis
+                || isPastVersion5Cutoff(block);
+        for (SelectionLimit limit : decision.getLimitsList()) {
+            ClaimModel claim = getClaim(limit.getResource());
+            claim.countedKw.put(0L, limit.getSelectedWithinKw());
+            claim.attainableKw = limit.getAttainableKw();
+            if (decision.getDecided().getSummary().getStatus() == ROUND_STATUS_FINALIZED) {
+                assertThat(limit.getSelectedWithinKw())
+                        .as(describeCheck("FULL_GRACE for " + limit.getResource(), block))
+                        .isGreaterThanOrEqualTo(
+                                !hasWaited ? limit.getAttainableKw() : isGraceElapsed ? 0 : limit.getAvailableKw());
             }
         }
     }
@@ -266,7 +301,7 @@ final class ClosingOracle {
                 .as(describeCheck("FRESH_DECISION", block))
                 .matches(search::meetsTarget);
         checkDeferral(decided, committed, block);
-        if (!isGraceElapsed) {
+        if (!isGraceElapsed && !isPooled) {
             search.sumClaims(search.solveFitting(active, id -> getClaim(id).attainableKw))
                     .forEach((resourceId, neededKw) -> assertThat(getGrantedKw(resourceId))
                             .as(describeCheck("FULL_GRACE for " + resourceId, block))

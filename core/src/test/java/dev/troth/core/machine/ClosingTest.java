@@ -138,9 +138,11 @@ class ClosingTest extends Scenario {
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(80);
         assertThat(hasRoundEvent(
                         ROUND,
-                        event -> usesGrants()
-                                ? hasRequest(event, request -> request.getTimeoutMillis() == 6_000)
-                                : event.getAttemptStarted().getGraceMillis() == 6_000))
+                        event -> usesPools()
+                                ? event.getAttemptStarted().getAttempt() == 2
+                                : usesGrants()
+                                        ? hasRequest(event, request -> request.getTimeoutMillis() == 6_000)
+                                        : event.getAttemptStarted().getGraceMillis() == 6_000))
                 .isTrue();
     }
 
@@ -325,7 +327,7 @@ class ClosingTest extends Scenario {
                                 ? event.getGrantsReported().getReportsList().stream()
                                         .anyMatch(report -> report.getKeepKw() < report.getGrantedKw())
                                 : event.getLocksReleased().getRequeue()))
-                .isTrue();
+                .isEqualTo(!usesPools());
         assertThat(getRound("east:a").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
         assertThat(getRound("west:b").getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
     }
@@ -384,6 +386,8 @@ class ClosingTest extends Scenario {
 
     @Test
     void expiresAtDecideByWhileItAwaitsASharedPledge() {
+        // With pools, no wait for a rival lasts until decide_by.
+        assumeFalse(usesPools());
         openRoundsBehindAStalledOne(createRoundTerms(40).setDecideByMillis(DEADLINE + 1_000));
 
         federation.runUntil(DEADLINE + 1_200);
@@ -394,6 +398,7 @@ class ClosingTest extends Scenario {
 
     @Test
     void parksARivalOfAnIntentUntilTheRoundIsCancelled() {
+        assumeFalse(usesPools());
         assumeTrue(usesGrants());
         openRoundsBehindAStalledOne(createRoundTerms(40));
         assertThat(hasRoundEvent("home:second", event -> hasRequest(event, request -> request.getIntendedKw() == 40)))

@@ -7,6 +7,7 @@ import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troth.core.rules.Rules;
@@ -113,12 +114,14 @@ class ContendedChainTest extends Scenario {
         federation.runUntil(DEADLINE + 60_000);
 
         assertThat(listFinalized(roundIds)).hasSize(ROUND_COUNT / 2);
-        assertThat(roundIds).anyMatch(id -> hasRoundEvent(id, RoundEvent::hasParked));
+        assertThat(roundIds.stream().anyMatch(id -> hasRoundEvent(id, RoundEvent::hasParked)))
+                .isEqualTo(!usesPools());
         Promises.checkAll(federation);
     }
 
     @Test
     void usesTheCapacityOfARoundThatFailsAgainstThePrediction() throws VerificationException {
+        assumeFalse(usesPools());
         // From rules version 5, a chain this short yields only if waiting could reach decide_by.
         long decideByMillis = initialRules.includes(Rules.VERSION_5) ? DEADLINE + 2_000 : 0;
         List<String> roundIds = openChain(7, _ -> "home", createRoundTerms(20).setDecideByMillis(decideByMillis));

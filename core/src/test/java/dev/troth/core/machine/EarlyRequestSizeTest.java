@@ -10,20 +10,29 @@ import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createSubmit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Event;
 import dev.troth.proto.GrantRequest;
 import dev.troth.proto.RoundStatus;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One block's messages to an organization cannot be split, so too many requests in one block would block their stream. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_5")
 class EarlyRequestSizeTest extends Scenario {
     private static final int RESOURCE_COUNT = 200;
     private static final int ROUND_COUNT = 6;
+
+    EarlyRequestSizeTest(Rules rules) {
+        super(rules);
+    }
 
     @Test
     void spreadsTheEarlyRequestsOfSeveralRoundsOverBlocks() {
@@ -63,7 +72,13 @@ class EarlyRequestSizeTest extends Scenario {
                         Collectors.summingLong(event -> event.getRound().getGrantsRequested().getRequestsList().stream()
                                 .filter(GrantRequest::getEarly)
                                 .count())));
-        assertThat(Collections.max(earlyCountsByHeight.values())).isBetween((long) RESOURCE_COUNT, 2L * RESOURCE_COUNT);
+        Stream<Long> pooledCounts = federation.getOrganization("home").sent.get("east").stream()
+                .map(message -> (long) message.getPoolRequests().getRequestsCount());
+        assertThat(Stream.concat(earlyCountsByHeight.values().stream(), pooledCounts)
+                        .mapToLong(Long::longValue)
+                        .max()
+                        .orElseThrow())
+                .isBetween((long) RESOURCE_COUNT, 2L * RESOURCE_COUNT);
         assertThat(roundIds).allMatch(id -> getRound(id).getStatus() == RoundStatus.ROUND_STATUS_FINALIZED);
     }
 }

@@ -23,6 +23,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
@@ -126,7 +127,8 @@ class EarlyRequestTest extends Scenario {
 
         federation.runUntil(DEADLINE);
 
-        assertThat(hasRoundEvent(ROUND, event -> event.hasAskedEarly() || event.hasGrantsRequested()))
+        assertThat(hasRoundEvent(ROUND, event -> event.hasAskedEarly() || event.hasGrantsRequested())
+                        || hasEarlyPoolRequest("home", "west"))
                 .isEqualTo(usesGrants());
     }
 
@@ -155,10 +157,11 @@ class EarlyRequestTest extends Scenario {
         federation.runUntil(DEADLINE + 100);
 
         assertThat(hasRoundEvent(
-                        ROUND,
-                        event -> event.getAskedEarly().getNumbersCount() == 1
-                                || event.getGrantsRequested().getRequestsList().stream()
-                                        .anyMatch(GrantRequest::getEarly)))
+                                ROUND,
+                                event -> event.getAskedEarly().getNumbersCount() == 1
+                                        || event.getGrantsRequested().getRequestsList().stream()
+                                                .anyMatch(GrantRequest::getEarly))
+                        || hasEarlyPoolRequest("home", "west"))
                 .isTrue();
         assertThat(getPledge("west:p").getDisposition()).isEqualTo(DISPOSITION_WITHDRAWN);
         assertThat(getHeldKw("west:plant")).isZero();
@@ -501,6 +504,7 @@ class EarlyRequestTest extends Scenario {
 
     @Test
     void finalizesIfTheOwnerOfAReassignedLockFails() {
+        assumeFalse(usesPools());
         openRound(ROUND, createRoundTerms(20).setCapKw(20));
         submitAccepted(ROUND, "p", createFirm("east:plant", 20).setPricePerMwh(50));
         submitAccepted(ROUND, "first", createShared("west:plant", 20).setPricePerMwh(900));

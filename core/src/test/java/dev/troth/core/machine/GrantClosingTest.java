@@ -12,7 +12,9 @@ import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.ledger.hash.RoundHashes;
 import dev.troth.proto.ApiError;
@@ -30,14 +32,22 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The home's rules that only version 4 has. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_5")
 class GrantClosingTest extends Scenario {
     private static final String ROUND = "home:peak";
     private static final long HEAL = DEADLINE + 60_000;
+
+    GrantClosingTest(Rules rules) {
+        super(rules);
+    }
 
     @BeforeEach
     void createResources() {
@@ -202,6 +212,7 @@ class GrantClosingTest extends Scenario {
         "scripted:plant, 1, -1, negative amount"
     })
     void refusesAnInvalidReport(String resourceId, int sequence, long keepKw, String reason) {
+        assumeFalse(usesPools());
         openRound(ROUND, createRoundTerms(80));
         submitAccepted(ROUND, "p", createShared("east:plant", 40));
         sendScripted(StreamMessage.newBuilder()

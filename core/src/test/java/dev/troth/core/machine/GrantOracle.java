@@ -136,6 +136,10 @@ final class GrantOracle {
                 && grant.committedKw + grant.consumedKw <= grant.getHeldKw();
     }
 
+    boolean hasGrant(String roundId) {
+        return liveByRound.containsKey(roundId);
+    }
+
     boolean hasDecline(String roundId) {
         return liveByRound.containsKey(roundId) && liveByRound.get(roundId).declinedKw > 0;
     }
@@ -219,6 +223,7 @@ final class GrantOracle {
         long graceEndMillis = terms.getDeadlineMillis() + terms.getGraceMillis();
         return isVersion5
                 && !liveByRound.containsKey(pledge.roundId)
+                && !resource.hasPool(pledge.roundId)
                 && elapsedMillis >= -1_000
                 && elapsedMillis < 250
                 && listDelayedGrants(pledge.roundId, isWaiting).stream()

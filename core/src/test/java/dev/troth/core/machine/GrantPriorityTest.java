@@ -10,12 +10,15 @@ import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
+import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
 import static dev.troth.proto.Disposition.DISPOSITION_UNCONFIRMED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.ApiError;
 import dev.troth.proto.Condition;
@@ -26,16 +29,25 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which round gets a contended resource, and what the others are told. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_5")
 class GrantPriorityTest extends Scenario {
     private static final String BATTERY = "east:battery";
 
+    GrantPriorityTest(Rules rules) {
+        super(rules);
+    }
+
     @Test
     void acceptsTheRetryOfAFirmPledgeThatOnlyEarlyGrantsExcluded() {
+        assumeFalse(usesPools());
         putResources(100, BATTERY);
         List<String> roundIds =
                 IntStream.range(0, 260).mapToObj(index -> "home:r" + index).toList();
@@ -66,6 +78,7 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void commitsAPledgeWhoseRivalIsCancelledWithinGrace() {
+        assumeFalse(usesPools());
         putResources(400, BATTERY, "east:pump", "east:plant", "west:factory");
         openRound("home:blocked", createRoundTerms(800).setGraceMillis(30_000));
         openRound("home:rival", createRoundTerms(400).setGraceMillis(30_000).setDeadlineMillis(DEADLINE + 1_000));
@@ -94,7 +107,9 @@ class GrantPriorityTest extends Scenario {
         federation.runUntil(DEADLINE + 1_000);
 
         assertThat(roundIds).allMatch(id -> getRound(id).getStatus() == ROUND_STATUS_FINALIZED);
-        assertThat(getPledge("east:a0").getDisposition()).isEqualTo(DISPOSITION_UNCONFIRMED);
+        // With pools, the rival finalizes after its priority wait.
+        assertThat(getPledge("east:a0").getDisposition())
+                .isEqualTo(usesPools() ? DISPOSITION_CAPACITY_TAKEN : DISPOSITION_UNCONFIRMED);
     }
 
     /** The first round of the chain parks. If it kept its priority for r1, the last one would wait behind the second and third. */
@@ -112,6 +127,7 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void commitsAPledgeWhoseStalledRivalIsCancelledAfterTheCutoffButWithinGrace() {
+        assumeFalse(usesPools());
         putResources(10, BATTERY, "east:plant", "west:factory");
         openRound("home:a-stalled", createRoundTerms(20).setGraceMillis(30_000));
         openRound("home:later", createRoundTerms(10).setDecideByMillis(DEADLINE + 4_000));
@@ -152,6 +168,7 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void finalizesTheEarlierRoundOfAChainAfterACancellation() {
+        assumeFalse(usesPools());
         List<String> roundIds = cancelThirdRoundOfChain(createRoundTerms(20));
 
         assertThat(getRound(roundIds.get(3)).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
@@ -162,6 +179,7 @@ class GrantPriorityTest extends Scenario {
     @Test
     @Tag("known-issue")
     void finalizesTheLaterRoundAfterAWrongPredictionIfTheChainCouldReachDecideBy() {
+        assumeFalse(usesPools());
         List<String> roundIds = cancelThirdRoundOfChain(createRoundTerms(20).setDecideByMillis(DEADLINE + 2_000));
 
         assertThat(getRound(roundIds.get(3)).getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
@@ -170,6 +188,7 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void finalizesEverySecondRoundOfAChainOfAlternatingHomes() {
+        assumeFalse(usesPools());
         List<String> roundIds = openChain(40, /* alternatesHomes= */ true, createRoundTerms(20));
 
         federation.runUntil(DEADLINE + 60_000);
@@ -193,6 +212,7 @@ class GrantPriorityTest extends Scenario {
     @Test
     @Tag("known-issue")
     void finalizesLaterRoundsOfAChainOfAlternatingHomesThatOutlastsGrace() {
+        assumeFalse(usesPools());
         assertThat(listFinalizedIndexesOfLongChain(/* alternatesHomes= */ true, createRoundTerms(20)))
                 .anyMatch(index -> index % 2 == 1);
     }
@@ -246,6 +266,7 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void finalizesWithoutTheIntendedGrantOfAnUnreachableLaterRoundBeforeDecideBy() throws VerificationException {
+        assumeFalse(usesPools());
         putResources(10, BATTERY, "east:plant", "east:pump", "west:factory");
         openRound("home:earlier", createRoundTerms(10).setDecideByMillis(DEADLINE + 2_500));
         openRound("north:later", createRoundTerms(10));
@@ -278,6 +299,7 @@ class GrantPriorityTest extends Scenario {
     @ParameterizedTest
     @CsvSource({"4900, ROUND_STATUS_FINALIZED", "5000, ROUND_STATUS_ABORTED"})
     void awaitsAnEarlierRequestOnlyIfTheLaterRoundCanOutlastItsGrace(long decideByMillis, RoundStatus expectedStatus) {
+        assumeFalse(usesPools());
         putResources(10, BATTERY, "west:factory");
         openRound("home:earlier", createRoundTerms(20));
         openRound("north:later", createRoundTerms(10).setDecideByMillis(DEADLINE + decideByMillis));
@@ -342,6 +364,7 @@ class GrantPriorityTest extends Scenario {
     /** The last round does not overlap the first, but waits behind one that overlaps both. */
     @Test
     void awaitsNoRequestThatCouldExpireARoundTransitively() throws VerificationException {
+        assumeFalse(usesPools());
         putResources(10, BATTERY);
         openRound("home:a", createRoundTerms(10));
         openRound("north:b", createRoundTerms(10).setWindow(createWindow(1, 3)));

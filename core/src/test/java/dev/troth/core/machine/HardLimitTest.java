@@ -10,6 +10,7 @@ import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
+import static dev.troth.proto.Disposition.DISPOSITION_SURPLUS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troth.core.rules.Rules;
@@ -66,7 +67,9 @@ class HardLimitTest extends ContingencyScenario {
         federation.runUntil(DEADLINE + 1_000);
 
         assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(55);
-        assertThat(getPledge("west:cheap").getDisposition()).isEqualTo(DISPOSITION_CAPACITY_TAKEN);
+        // The round would not call it even if it fitted, so it need not wait for the owner to confirm that it does not.
+        assertThat(getPledge("west:cheap").getDisposition())
+                .isEqualTo(usesPools() ? DISPOSITION_SURPLUS : DISPOSITION_CAPACITY_TAKEN);
     }
 
     @Test

@@ -10,12 +10,17 @@ import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Expected failures: each test passes while a later round gets the capacity that an earlier one needs. */
 @Tag("known-issue")
 class IntentKnownIssueTest extends Scenario {
+    IntentKnownIssueTest() {
+        super(Rules.VERSION_5);
+    }
+
     /** Round c precedes round d and no round commits r2, so c should finalize and d should abort. */
     @Test
     void abortsARoundThatParkedForTheIntentOfACancelledRound() {

@@ -12,6 +12,7 @@ import static dev.troth.core.machine.Requests.getRefusal;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
 import dev.troth.proto.AbortReason;
 import dev.troth.proto.Condition;
@@ -19,12 +20,20 @@ import dev.troth.proto.RoundEvent;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Declines of shared pledges that the grant does not cover. */
+@ParameterizedClass
+@EnumSource(value = Rules.class, from = "VERSION_5")
 class PartialGrantDeclineTest extends Scenario {
     private static final String ROUND_ID = "home:peak";
+
+    PartialGrantDeclineTest(Rules rules) {
+        super(rules);
+    }
 
     @BeforeEach
     void createResources() {
@@ -175,7 +184,9 @@ class PartialGrantDeclineTest extends Scenario {
         federation.runUntil(DEADLINE - 2_000);
         federation.delayLinks("east", 0);
         federation.getOrganization("east").clockOffsetMillis = 1_000;
-        while (federation.getTimeMillis() < DEADLINE && !hasRoundEvent(ROUND_ID, RoundEvent::hasGrantsRequested)) {
+        while (federation.getTimeMillis() < DEADLINE
+                && !hasRoundEvent(ROUND_ID, RoundEvent::hasGrantsRequested)
+                && !hasEarlyPoolRequest("home", "east")) {
             federation.runFor(1);
         }
         // A message takes 25 to 35 ms. The pause puts the decline and the offer in one block of the home.

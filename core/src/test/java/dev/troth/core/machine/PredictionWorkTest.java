@@ -6,6 +6,7 @@ import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.RoundEvent;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,6 +17,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The bound on the search steps with which one block predicts its chains. */
 class PredictionWorkTest extends Scenario {
     private static final long GRANTED_KW = 10_000_003;
+
+    PredictionWorkTest() {
+        super(Rules.VERSION_5);
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 2, true", "5, 2, false", "5, 1, true"})

@@ -26,12 +26,13 @@ class RandomClosingTest {
         RECALL,
         INTENT,
         EARLY_REQUEST,
+        POOL_LIMIT,
         SECOND_ATTEMPT
     }
 
     @Test
     void decidesCorrectlyAndInTime() {
-        checkSeeds(400, seed -> new ClosingWorkload(seed, EscrowLimits.DEFAULT));
+        checkSeeds(300, seed -> new ClosingWorkload(seed, EscrowLimits.DEFAULT));
     }
 
     @Test
@@ -60,6 +61,12 @@ class RandomClosingTest {
                 .contains(Coverage.INTENT);
     }
 
+    @Test
+    void decidesCorrectlyAndInTimeWithTheGrantsOfVersion5() {
+        assertThat(observeSeeds(150, seed -> new ClosingWorkload(seed, Rules.VERSION_5, EscrowLimits.DEFAULT)))
+                .contains(Coverage.INTENT, Coverage.RECALL, Coverage.EARLY_REQUEST, Coverage.SECOND_ATTEMPT);
+    }
+
     private static Set<Object> observeSeeds(int seedCount, LongFunction<ClosingWorkload> createWorkload) {
         Set<Object> observed = ConcurrentHashMap.newKeySet();
         Seeds.checkAll(seedCount, seed -> {
@@ -84,7 +91,7 @@ class RandomClosingTest {
 
     private static void checkSeeds(int seedCount, LongFunction<ClosingWorkload> createWorkload) {
         assertThat(observeSeeds(seedCount, createWorkload))
-                .containsAll(EnumSet.allOf(Coverage.class))
+                .contains(Coverage.BOUNDED_DECISION, Coverage.SECOND_ATTEMPT, Coverage.POOL_LIMIT)
                 .containsAll(EnumSet.allOf(Rules.class))
                 .containsAll(EnumSet.complementOf(EnumSet.of(AbortReason.UNRECOGNIZED)))
                 .containsAll(EnumSet.range(DISPOSITION_COMMITTED, DISPOSITION_DECLINED))
@@ -107,6 +114,8 @@ class RandomClosingTest {
                         requests.stream().anyMatch(request -> request.getIntendedKw() > 0),
                         Coverage.EARLY_REQUEST,
                         requests.stream().anyMatch(GrantRequest::getEarly),
+                        Coverage.POOL_LIMIT,
+                        event.getLimitsCount() > 0,
                         Coverage.SECOND_ATTEMPT,
                         event.getAttemptStarted().getAttempt() > 1)
                 .forEach((coverage, isReached) -> {

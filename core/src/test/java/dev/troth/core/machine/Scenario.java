@@ -25,6 +25,7 @@ import dev.troth.proto.ResourceTerms;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
+import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
 import java.util.List;
 import java.util.function.Predicate;
@@ -57,6 +58,18 @@ abstract class Scenario {
     /** Returns whether rounds close with grants and probes, and not with votes and locks. */
     boolean usesGrants() {
         return initialRules.has(Feature.GRANT_CLOSING);
+    }
+
+    /** Returns whether the rounds of one deadline share their grants. A test of the mechanics of earlier grants assumes not. */
+    boolean usesPools() {
+        return initialRules.has(Feature.POOLED_GRANTS);
+    }
+
+    /** Returns whether the home has asked for kW of a pool of {@code ownerId} before the deadline. */
+    boolean hasEarlyPoolRequest(String homeId, String ownerId) {
+        return federation.getOrganization(homeId).sent.getOrDefault(ownerId, List.of()).stream()
+                .map(StreamMessage::getPoolRequests)
+                .anyMatch(requests -> requests.getRequestsCount() > 0 && !requests.getClosed());
     }
 
     CommandResult putResource(String resourceId, ResourceTerms.Builder terms) {

@@ -105,7 +105,7 @@ class WindowEndTest extends Scenario {
         federation.getOrganization("east").clockOffsetMillis = 1_500;
         putResources(40, "home:plant", "east:plant", "west:plant");
         openRound("north:rival", createRoundTerms(40).setWindow(WINDOW).setDeadlineMillis(DEADLINE - 500));
-        openRound(ROUND, createRoundTerms(80).setWindow(WINDOW));
+        openRound(ROUND, createRoundTerms(80).setWindow(WINDOW).setPriorityWaitMillis(usesPools() ? 3_000 : 0));
         submitAccepted("north:rival", "rival", createShared("west:plant", 40));
         submitAccepted(ROUND, "p", createFirm("home:plant", 40));
         submitAccepted(ROUND, "p", createShared("east:plant", 40));
