@@ -111,7 +111,7 @@ public final class RegistryHost {
     }
 
     public boolean isSuspended(String id) {
-        return state.isSuspended(id);
+        return state.isSuspended(id) && !Mutation.REGISTRY_SUSPENSION_IGNORED.isActive();
     }
 
     public List<String> removeSuspended(List<String> ids) {

@@ -16,7 +16,6 @@ import dev.troth.proto.RegistryChange;
 import dev.troth.proto.RegistryEvent;
 import dev.troth.proto.RegistryRow;
 import dev.troth.proto.SignedChange;
-import dev.troth.protocol.Mutation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -146,7 +145,7 @@ final class RegistryState {
     }
 
     boolean hasSuspensions() {
-        return !suspendedIds.isEmpty() && !Mutation.REGISTRY_SUSPENSION_IGNORED.isActive();
+        return !suspendedIds.isEmpty();
     }
 
     boolean isSuspended(String id) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RegistryWorkload {
     private static final int SHARED_METER_COUNT = 3;
+
+    /** {@code factory} runs once the earlier submissions are answered. {@code defect} is empty for a valid change. */
+    private record Submission(String defect, Supplier<SignedChange> factory) {}
 
     private final RunContext context;
     private final Choices choices;
@@ -48,7 +52,7 @@ final class RegistryWorkload {
     /** The changes that the registrar has accepted. */
     private final List<SignedChange> accepted = new ArrayList<>();
     /** The first one is being submitted. */
-    private final Deque<Consumer<RegistryChange.Builder>> queuedActions = new ArrayDeque<>();
+    private final Deque<Submission> submissions = new ArrayDeque<>();
 
     private boolean hasAdopted;
     private int pendingAdoptionCount;
@@ -101,7 +105,7 @@ final class RegistryWorkload {
     /** Returns null once every member has applied every change and every other member's record. */
     @Nullable
     String describeUnfinishedWork(Duration timeout) {
-        if (pendingAdoptionCount > 0 || !queuedActions.isEmpty()) {
+        if (pendingAdoptionCount > 0 || !submissions.isEmpty()) {
             return "an adoption or a change of the registry is not accepted";
         }
         for (SimulatedOrganization organization : federation.getOrganizations()) {
@@ -139,17 +143,27 @@ final class RegistryWorkload {
     }
 
     private void changeMembers() {
-        if (choices.drawChance(0.5)) {
-            toggleSuspension();
-        } else if (!accepted.isEmpty() && choices.drawChance(0.5)) {
-            submitInvalid(choices.drawElement(accepted), "replayed");
-        } else {
-            RegistryChange.Builder change = createNextChange().setSetGovernance(registrar.getGovernance());
-            if (choices.drawChance(0.5)) {
-                submitInvalid(sign(change.build(), List.of(keys.getFirst(), keys.getFirst())), "undersigned");
-            } else {
-                submitInvalid(sign(change.setVersion(change.getVersion() + 1).build(), keys), "out_of_order");
+        Supplier<RegistryChange.Builder> keepGovernance =
+                () -> createNextChange().setSetGovernance(registrar.getGovernance());
+        switch (choices.drawInt(0, 5)) {
+            case 0 -> {
+                queueChange(change -> change.setSetGovernance(registrar.getGovernance()));
+                queueSubmission(new Submission("replayed", accepted::getLast));
             }
+            case 1 ->
+                queueSubmission(new Submission(
+                        "undersigned",
+                        () -> sign(keepGovernance.get().build(), List.of(keys.getFirst(), keys.getFirst()))));
+            case 2 ->
+                queueSubmission(new Submission(
+                        "out_of_order",
+                        () -> sign(
+                                keepGovernance
+                                        .get()
+                                        .setVersion(accepted.size() + 2L)
+                                        .build(),
+                                keys)));
+            default -> toggleSuspension();
         }
     }
 
@@ -168,36 +182,41 @@ final class RegistryWorkload {
         });
     }
 
-    /** The checker finds one that is accepted. */
-    private void submitInvalid(SignedChange change, String kind) {
-        registrarOrganization.call(
-                service -> service.getRegistry().submitChange(ADMIN, change),
-                reply -> context.incrementCounter("registry." + kind));
+    private void queueChange(Consumer<RegistryChange.Builder> action) {
+        queueSubmission(new Submission("", () -> {
+            RegistryChange.Builder change = createNextChange();
+            action.accept(change);
+            return sign(change.build(), keys.subList(choices.drawInt(0, 1), 3));
+        }));
     }
 
-    private void queueChange(Consumer<RegistryChange.Builder> action) {
-        queuedActions.addLast(action);
-        if (queuedActions.size() == 1) {
+    private void queueSubmission(Submission submission) {
+        submissions.addLast(submission);
+        if (submissions.size() == 1) {
             submitFirstQueued();
         }
     }
 
+    /** The run continues from an invalid change that is accepted, and leaves it to the checker. */
     private void submitFirstQueued() {
-        if (!hasAdopted || queuedActions.isEmpty()) {
+        if (!hasAdopted || submissions.isEmpty()) {
             return;
         }
-        RegistryChange.Builder change = createNextChange();
-        queuedActions.getFirst().accept(change);
-        SignedChange signed = sign(change.build(), keys.subList(choices.drawInt(0, 1), 3));
+        String defect = submissions.getFirst().defect();
+        SignedChange signed = submissions.getFirst().factory().get();
         registrarOrganization.callWithRetries(
                 Integer.MAX_VALUE, service -> service.getRegistry().submitChange(ADMIN, signed), reply -> {
-                    if (reply instanceof Reply.Failure<Registry>(ApiError error)
-                            && !error.getMessage().startsWith("the change is a replay")) {
-                        throw context.createFailure("the registrar refused a valid change: " + error.getMessage());
+                    String refusal = reply instanceof Reply.Failure<Registry>(ApiError error) ? error.getMessage() : "";
+                    if (refusal.isEmpty() || (defect.isEmpty() && refusal.startsWith("the change is a replay"))) {
+                        context.recordStep(
+                                "registry.accepted", signed.getChange().getActionCase());
+                        accepted.add(signed);
+                    } else if (defect.isEmpty()) {
+                        throw context.createFailure("the registrar refused a valid change: " + refusal);
+                    } else {
+                        context.incrementCounter("registry.refused." + defect);
                     }
-                    context.recordStep("registry.accepted", change.getActionCase());
-                    accepted.add(signed);
-                    queuedActions.removeFirst();
+                    submissions.removeFirst();
                     submitFirstQueued();
                 });
     }

@@ -26,6 +26,8 @@ class ScenarioTest {
             "verified_participant_bundle",
             "slice.forged",
             "completed.rotate_keys",
+            "registry.accepted",
+            "registry.meters.ERROR_CODE_ID_CONFLICT",
             "completed.deadlock_probe",
             "event.DISPOSITION_COMMITTED",
             "event.DISPOSITION_SURPLUS",
