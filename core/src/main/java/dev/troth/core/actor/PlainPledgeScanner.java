@@ -14,6 +14,7 @@ import dev.troth.proto.Applied;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeAnswer;
+import dev.troth.proto.PledgeNumbers;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.StreamMessage;
 import dev.troth.protocol.Identifiers;
@@ -126,6 +127,41 @@ public final class PlainPledgeScanner {
         }
         String roundId = localRoundId != null ? localRoundId : decodeRoundId(organizationId, start);
         return new PlainApplied(sender, sequence, roundId, bytes, start, bodyStart, end);
+    }
+
+    /** As {@link #scanMessage}, for a peer's message in a block of rules version 6. */
+    public @Nullable PlainAcknowledgements scanAcknowledgements(
+            String sender, long sequence, PackedBytes batch, int index) {
+        int start = batch.getOffset(index);
+        bytes = batch.getArray();
+        position = start;
+        end = start + batch.getLength(index);
+        isLocal = false;
+        if (!skipName(StreamMessage.ROUND_NAME_FIELD_NUMBER)
+                || readVarint() != createTag(StreamMessage.EFFECTS_ACKNOWLEDGED_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED)
+                || readEndOffset() != end) {
+            return null;
+        }
+        int bodyStart = position;
+        if (!skipTag(PledgeNumbers.NUMBERS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED) || readEndOffset() != end) {
+            return null;
+        }
+        int count = 0;
+        for (int offset = position; offset < end; offset++) {
+            count += bytes[offset] >= 0 ? 1 : 0;
+        }
+        int[] numbers = new int[count];
+        for (int slot = 0; slot < count; slot++) {
+            long number = readVarint();
+            if (number < 1 || number > Integer.MAX_VALUE) {
+                return null;
+            }
+            numbers[slot] = (int) number;
+        }
+        return position != end
+                ? null
+                : new PlainAcknowledgements(
+                        sender, sequence, decodeRoundId(organizationId, start), bytes, start, bodyStart, end, numbers);
     }
 
     private boolean skipHash(int field) {

@@ -11,6 +11,7 @@ import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.PlainAcknowledgements;
 import dev.troth.core.actor.PlainApplied;
 import dev.troth.core.actor.ScannedOutcome;
 import dev.troth.core.escrow.Participation;
@@ -260,6 +261,11 @@ final class Dispatcher {
             case PlainApplied applied -> {
                 if (!actors.rounds.tryRecordApplied(applied)) {
                     deliverParsedMessage(applied.parseMessage(), null);
+                }
+            }
+            case PlainAcknowledgements acknowledgements -> {
+                if (!usesPlainOutcomes || !actors.rounds.tryRecordAcknowledgements(acknowledgements)) {
+                    deliverParsedMessage(acknowledgements.parseMessage(), null);
                 }
             }
             case FastPathPledgeMessage plain -> {

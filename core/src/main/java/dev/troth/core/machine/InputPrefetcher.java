@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import dev.troth.core.actor.FastPathPledgeMessage;
 import dev.troth.core.actor.Inbound;
 import dev.troth.core.actor.InboundMessage;
+import dev.troth.core.actor.PlainAcknowledgements;
 import dev.troth.core.actor.PlainApplied;
 import dev.troth.core.actor.ScannedOutcome;
 import dev.troth.core.escrow.EscrowPrefetcher;
@@ -38,6 +39,7 @@ final class InputPrefetcher {
         @Nullable String[] participationIds = new String[group.size()];
         @Nullable String[] appliedRoundIds = new String[group.size()];
         boolean hasApplied = false;
+        List<String> acknowledgedIds = new ArrayList<>();
         List<String> outcomeIds = new ArrayList<>();
         String[] senders = new String[group.size()];
         int[] nameHashes = new int[group.size()];
@@ -47,6 +49,10 @@ final class InputPrefetcher {
             if (inbound instanceof PlainApplied) {
                 appliedRoundIds[index] = inbound.roundId();
                 hasApplied = true;
+                continue;
+            }
+            if (inbound instanceof PlainAcknowledgements) {
+                acknowledgedIds.add(inbound.roundId());
                 continue;
             }
             boolean isToHome = inbound.isOffer();
@@ -63,6 +69,10 @@ final class InputPrefetcher {
                 }
             }
             (isToHome ? homeRoundIds : participationIds)[index] = inbound.roundId();
+        }
+        if (!acknowledgedIds.isEmpty()) {
+            RoundPrefetching.prefetchAcknowledgements(
+                    actors.rounds.getTable(), acknowledgedIds.toArray(String[]::new), prefetcher);
         }
         if (hasApplied) {
             RoundPrefetching.prefetchApplied(actors.rounds.getTable(), appliedRoundIds, senders, prefetcher);

@@ -178,6 +178,9 @@ final class InputPreparer {
                     scanner == null ? null : scanner.scanMessage(sender, sequence, null, delivery.messages(), index);
             if (plain == null && scanner != null && scansApplied) {
                 plain = scanner.scanApplied(sender, sequence, null, delivery.messages(), index);
+                plain = plain != null
+                        ? plain
+                        : scanner.scanAcknowledgements(sender, sequence, delivery.messages(), index);
             }
             PreparedInput.Message message = plain != null
                     ? new PreparedInput.Message(plain, null)

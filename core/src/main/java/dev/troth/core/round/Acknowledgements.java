@@ -5,9 +5,9 @@ import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_UNSPECIFIED;
 
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.actor.PlainAcknowledgements;
 import dev.troth.core.rules.Feature;
 import dev.troth.proto.AcceptedPledgeState;
-import dev.troth.proto.PledgeNumbers;
 import dev.troth.protocol.Mutation;
 import java.util.Objects;
 
@@ -21,31 +21,39 @@ final class Acknowledgements {
     private Acknowledgements() {}
 
     /** A pledge that has a response already is valid, so that one that crossed its timeout cannot discard the others. */
-    static PledgeNumbers checkNumbers(RoundActor round, int senderIndex, PledgeNumbers numbers)
-            throws InvalidMessageException {
+    static void checkNumbers(RoundActor round, int senderIndex, int[] numbers) throws InvalidMessageException {
         if (!round.getRules().has(Feature.BATCHED_ACKNOWLEDGEMENTS)) {
             throw new InvalidMessageException("the rules of round " + round.getId() + " have no effects_acknowledged");
         }
-        if (numbers.getNumbersCount() == 0) {
+        if (numbers.length == 0) {
             throw new InvalidMessageException("numbers is empty");
         }
-        for (int position = 0; position < numbers.getNumbersCount(); position++) {
-            int number = numbers.getNumbers(position);
+        for (int number : numbers) {
             if (round.getDisposition(ParticipantMessages.getOwnIndex(round, senderIndex, number))
                     != DISPOSITION_COMMITTED) {
                 throw new InvalidMessageException("pledge number=" + number + " has no effect to acknowledge");
             }
         }
-        return numbers;
     }
 
-    static void applyNumbers(RoundActor round, PledgeNumbers numbers, long timeMillis) {
+    /** Returns whether {@code message} is valid, and cannot end the wait of a notice. */
+    static boolean canSkipParsing(RoundActor round, PlainAcknowledgements message) {
+        try {
+            // No pledge has the owner index of a sender outside the audience.
+            checkNumbers(round, round.getAudience().findIndex(message.sender()), message.numbers());
+            return !round.getSettlement().isNoticeDue();
+        } catch (InvalidMessageException _) {
+            return false;
+        }
+    }
+
+    static void applyNumbers(RoundActor round, int[] numbers, long timeMillis) {
         AcceptedPledges pledges = round.getPledges();
         Assurance assurance = Objects.requireNonNull(round.findAssurance());
         boolean isLate = timeMillis >= round.getTerms().getWindow().getEndMillis();
-        int count = Mutation.ONLY_FIRST_ACKNOWLEDGEMENT_APPLIED.isActive() ? 1 : numbers.getNumbersCount();
+        int count = Mutation.ONLY_FIRST_ACKNOWLEDGEMENT_APPLIED.isActive() ? 1 : numbers.length;
         for (int position = 0; position < count; position++) {
-            int index = numbers.getNumbers(position) - 1;
+            int index = numbers[position] - 1;
             AcceptedPledgeState state = pledges.getState(index);
             if (state.getEffectResponse() == EFFECT_RESPONSE_UNSPECIFIED) {
                 assurance.recordReport(index, isLate);
@@ -57,6 +65,10 @@ final class Acknowledgements {
                                         .setEffectResponse(EFFECT_RESPONSE_ACKNOWLEDGED)
                                         .build());
             }
+        }
+        Contingency contingency = round.findContingency();
+        if (contingency != null) {
+            contingency.applyAcknowledgements(round, numbers, timeMillis);
         }
     }
 

@@ -101,7 +101,6 @@ final class Contingency {
                 displaced.clear();
             }
             case EFFECT_REPORTED -> applyReport(round, event.getEffectReported(), timeMillis);
-            case EFFECTS_ACKNOWLEDGED -> applyAcknowledgements(round, event.getEffectsAcknowledged(), timeMillis);
             case PARTICIPANT_RETIRED ->
                 RetiredOwners.listDeclines(event.getParticipantRetired())
                         .forEach(report -> applyReport(round, report, timeMillis));
@@ -245,12 +244,12 @@ final class Contingency {
         silent.clear(index);
     }
 
-    private void applyAcknowledgements(RoundActor round, PledgeNumbers numbers, long timeMillis) {
+    void applyAcknowledgements(RoundActor round, int[] numbers, long timeMillis) {
         boolean wasPending = isPending();
         boolean mayEnableCall = mayReportEnableCall();
-        for (int position = 0; position < numbers.getNumbersCount(); position++) {
-            awaited.remove(numbers.getNumbers(position) - 1);
-            silent.clear(numbers.getNumbers(position) - 1);
+        for (int number : numbers) {
+            awaited.remove(number - 1);
+            silent.clear(number - 1);
         }
         if (wasPending && !isPending()) {
             round.requestEvaluation(timeMillis);

@@ -2,8 +2,11 @@ package dev.troth.core.round;
 
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.home.settlement.Settlement;
+import dev.troth.core.rules.Feature;
 import dev.troth.core.state.Prefetcher;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Loads round actors into the processor's cache before their messages execute. It changes no result. */
@@ -27,6 +30,45 @@ public final class RoundPrefetching {
             if (round != null && settlement != null) {
                 round.getDigest().prefetchHashes(prefetcher);
                 settlement.prefetchApplied(Math.max(0, round.getAudience().findIndex(senders[index])), prefetcher);
+            }
+        }
+    }
+
+    /** Prefetches what an {@code effects_acknowledged} for each of {@code roundIds} reads. */
+    public static void prefetchAcknowledgements(
+            ActorTable<RoundActor> rounds, String[] roundIds, Prefetcher prefetcher) {
+        List<RoundActor> found = new ArrayList<>(roundIds.length);
+        for (RoundActor round : rounds.prefetchActors(roundIds, prefetcher)) {
+            if (round != null
+                    && round.findAssurance() != null
+                    && round.getRules().has(Feature.PLEDGE_STATE_PAGES)) {
+                found.add(round);
+            }
+        }
+        for (RoundActor round : found) {
+            prefetcher.touch(round.getPledges().size() + (round.getSettlement().isNoticeDue() ? 1L : 0));
+            prefetcher.touchReference(round.getTerms().getWindow());
+            prefetcher.touch(Objects.requireNonNull(round.getOutcome()).getStatusValue());
+            prefetcher.touch(Objects.requireNonNull(round.findAssurance()).hasUnreportedEffects() ? 1 : 0);
+            round.getDigest().prefetchHeader(prefetcher);
+        }
+        for (RoundActor round : found) {
+            prefetcher.touch(round.getTerms().getWindow().getEndMillis());
+            round.getDigest().prefetchHashes(prefetcher);
+            round.getPledges().prefetchEntries(prefetcher);
+            prefetcher.touch(
+                    round.getPledges().size() == 0
+                            ? 0
+                            : round.getPledges().getState(0).getDispositionValue());
+        }
+        for (RoundActor round : found) {
+            Contingency contingency = round.findContingency();
+            if (contingency != null) {
+                prefetcher.touch(contingency.mayReportEnableCall() ? 1 : 0);
+                prefetcher.touch(
+                        contingency.getAwaited().isEmpty()
+                                ? 0
+                                : contingency.getAwaited().getOldest().indexes().length());
             }
         }
     }

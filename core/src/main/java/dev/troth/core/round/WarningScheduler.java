@@ -52,23 +52,33 @@ public final class WarningScheduler {
 
     /** Requires that the round has applied {@code event}. */
     void updateTimer(RoundActor round, RoundEvent event) {
-        Assurance assurance = round.findAssurance();
-        if (assurance == null || event.hasWarningSent()) {
+        if (round.findAssurance() == null || event.hasWarningSent()) {
             return;
         }
         if (event.hasEffectsAcknowledged()) {
-            if (Acknowledgements.canAwaitReassessment(round)) {
-                requestReassessment(round);
-                return;
-            }
-            if (!mayCall(round)) {
-                reassessments.removeTimer(round.getId());
-            }
+            updateAfterAcknowledgements(round);
+            return;
         }
         if (event.hasDecided() && log.getRules().has(Feature.OWNER_MONITORING)) {
             owners.addRound(round, log.getRules().has(Feature.SHARED_MONITORING_ROWS));
         }
-        if (assurance.mayWarn()
+        updateWarningTimer(round);
+    }
+
+    /** Requires that the round has applied them. */
+    void updateAfterAcknowledgements(RoundActor round) {
+        if (Acknowledgements.canAwaitReassessment(round)) {
+            requestReassessment(round);
+            return;
+        }
+        if (!mayCall(round)) {
+            reassessments.removeTimer(round.getId());
+        }
+        updateWarningTimer(round);
+    }
+
+    private void updateWarningTimer(RoundActor round) {
+        if (Objects.requireNonNull(round.findAssurance()).mayWarn()
                 || !WarningRules.findAwaitedStandbyOwners(round, log.getRules()).isEmpty()) {
             long dueMillis = WarningRules.getEvaluationMillis(round, log.getRules(), log.getTimeMillis());
             StoredTimers.Timer previous = timers.findTimer(round.getId());

@@ -35,7 +35,7 @@ final class DeadlineBenchmark {
     private final List<RecordedBlock> blocks;
     private final long deadlineMillis;
     private final MemoryStateStore store = new MemoryStateStore();
-    private final BlockExecutor executor = BlockExecutor.load(store);
+    private final BlockExecutor executor = BlockExecutor.load(store, Long.getLong("heap-budget-mib", 0) << 20);
     private int height;
     private long storedHeight;
 
