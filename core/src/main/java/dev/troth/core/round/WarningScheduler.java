@@ -127,7 +127,7 @@ public final class WarningScheduler {
     }
 
     private static long estimateWork(RoundActor round) {
-        return RoundScheduler.EVALUATION_COST + round.getPledges().estimateSolverWork();
+        return (long) RoundScheduler.EVALUATION_COST + round.getPledges().estimateSolverWork();
     }
 
     /** A timely acknowledgement needs none: the round has no silent effect, and still has the timer of its first warning. */

@@ -8,6 +8,7 @@ import dev.troth.core.store.EncodedRow;
 import dev.troth.core.store.MemoryStateStore;
 import dev.troth.core.store.RowSource;
 import dev.troth.proto.AcceptedPledgeState;
+import dev.troth.proto.EffectResponse;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundRow;
@@ -60,7 +61,7 @@ class PledgeStatePagesTest {
         store.write(captureRows(pledges));
 
         for (int index = 0; index < pledges.size(); index++) {
-            pledges.updateState(index, state -> state.setEffectResponseValue(1));
+            pledges.updateState(index, state -> state.setEffectResponse(EffectResponse.EFFECT_RESPONSE_ACKNOWLEDGED));
         }
 
         assertThat(captureRows(pledges)).hasSize(3).allSatisfy(row -> {
