@@ -64,6 +64,7 @@ Read these first, in this order:
 - [leader-failover](leader-failover.md): where the time of a leader failover went, and the changes that shortened it.
 - [leader-uplink](leader-uplink.md): a follower proxies the connections of a leader that cannot reach other organizations.
 - [microraft-integration](microraft-integration.md): the behaviors of MicroRaft 0.9 that the adapter must correct, found by reading and by tests.
+- [failure-detector](failure-detector.md): one detector compares a replica with its siblings' recent delays. It replaces a paused leader in about 200 ms, and lengthens the timeouts while all are slow.
 - [replica-health](replica-health.md): one measure of a replica's health, to replace the handover rules. Built and measured, but not adopted.
 - [replica-pipeline](replica-pipeline.md): the stages that replicate, verify, execute, certify, archive and checkpoint a block, and what stays off the fold thread.
 - [two-hops-one-sync](two-hops-one-sync.md): a block again takes two hops and one sync, after two safety fixes had doubled its steps.
@@ -139,6 +140,7 @@ Read these first, in this order:
 ### Clients and example agents
 
 - [batches](batches.md): batch calls put existing commands in one request, and one runner serves a fleet of resources.
+- [client-hedging](client-hedging.md): the SDKs hedge a probe after 100 ms, and not the request, so equally slow replicas get no more load.
 - [client-failover](client-failover.md): a client probes a silent replica, and fails over only if another is ready. Also covers safe retries.
 - [effect-runner](effect-runner.md): the SDKs' effect runner, the list of active effects, and claims between redundant processes.
 - [example-agents](example-agents.md): the example agents read the feed on its own thread, and have separate workers for each home.
@@ -327,7 +329,7 @@ The status is the one that the journal records. A fix that changes the rules app
 - [false-rebuild-after-state-transfer](false-rebuild-after-state-transfer.md): a state transfer after a key change started a needless rebuild. Fixed.
 - [handovers-on-equal-links](handovers-on-equal-links.md): groups with equally narrow links changed leaders needlessly. Partly fixed.
 - [lagging-follower-is-ready](lagging-follower-is-ready.md): a follower was ready while 526 blocks behind. Fixed.
-- [lossy-leader](lossy-leader.md): a leader that loses 5% of its packets keeps leading, and delays writes. Open.
+- [lossy-leader](lossy-leader.md): a leader that loses 5% of its packets kept leading, and delayed writes. Fixed by the failure detector.
 - [narrow-leader-link](narrow-leader-link.md): a leader with a narrow link made a round abort. Fixed by a handover.
 - [probe-decreases-commit-index](probe-decreases-commit-index.md): an empty append could decrease a follower's commit index. Fixed.
 - [reads-through-the-leader](reads-through-the-leader.md): a ready follower that reached only the leader refused every read. Fixed.

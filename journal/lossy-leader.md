@@ -1,4 +1,4 @@
-# A leader that loses packets keeps leading (open)
+# A leader that loses packets kept leading
 
 **Found by** a model that measured the latency of single faults.
 
@@ -24,7 +24,7 @@ a comparison with the link between the followers, which no message reports. TCP'
 retransmission delays. That passed in the simulation, but only without jitter, and never ran on real processes. It was undone with the
 [bandwidth measurement](handovers-on-equal-links.md) of the same commit.
 
-**Test.** `LossyLeaderKnownIssueTest.leaderThatLosesPacketsKeepsLeadingAndDelaysWrites` is an expected failure.
+**Fix.** The [failure detector](failure-detector.md) replaces such a leader: `LossyLeaderTest`. The rest of this entry precedes it.
 
 A later [health measure](replica-health.md) replaced such a leader, but was not adopted.
 

@@ -293,6 +293,11 @@ public final class TrothService {
         return replica.isServing();
     }
 
+    /** Answers an SDK's probe. A load balancer gets {@link #isServing}, because a suspicion can be brief, and can be permanent. */
+    public boolean isPreferable() {
+        return replica.isServing() && !replica.isSuspected();
+    }
+
     /** Returns the time of the last certified block, or 0 before the first. */
     public long getBlockTimeMillis() {
         return time.getBlockMillis();
@@ -560,7 +565,7 @@ public final class TrothService {
         return Futures.call(() -> {
             access.requireConfirmedToken(caller);
             return CompletableFuture.completedFuture(
-                    ReplicaStatus.newBuilder().setReady(replica.isServing()).build());
+                    ReplicaStatus.newBuilder().setReady(isPreferable()).build());
         });
     }
 

@@ -70,11 +70,9 @@ public final class GroupClock {
     /** Each replica's wall clock minus the estimate, as of the last confirmation that had its sample. */
     private final Map<String, Long> confirmedSkewsMillis = new TreeMap<>();
 
-    private final Map<String, ClockSample> lastSamples = new TreeMap<>();
     private volatile Runnable confirmationListener = () -> {};
     private KeySet keySet;
     private long lastRequestId = Long.MIN_VALUE;
-    private long lastReplyNanos;
     private @Nullable LocalInstant lastRequestInstant;
     private @Nullable Anchor anchor;
 
@@ -154,17 +152,6 @@ public final class GroupClock {
     public long getSkewMillis() {
         OptionalLong timeMillis = getTimeMillis();
         return timeMillis.isEmpty() ? 0 : environment.getWallMillis() - timeMillis.getAsLong();
-    }
-
-    /** Returns the last round trip to each replica whose reply is at most one sample interval older than the latest. */
-    public synchronized Map<String, Duration> getRoundTrips() {
-        Map<String, Duration> roundTrips = new TreeMap<>();
-        lastSamples.forEach((senderId, sample) -> {
-            if (lastReplyNanos - sample.replyNanos() <= SAMPLE_INTERVAL.toNanos()) {
-                roundTrips.put(senderId, Duration.ofNanos(sample.replyNanos() - sample.requestNanos()));
-            }
-        });
-        return roundTrips;
     }
 
     public boolean isOutlier() {
@@ -275,8 +262,6 @@ public final class GroupClock {
         }
         ClockSample sample = new ClockSample(reply.getReading(), request.start().nanos(), now.nanos());
         request.samples().put(senderId, sample);
-        lastSamples.put(senderId, sample);
-        lastReplyNanos = now.nanos();
         sample.estimateGroupMillis(now.nanos(), now.wallMillis())
                 .ifPresent(millis -> peerAnchor = new Anchor(millis, now.nanos()));
         if (findCandidates(request, now, now.wallMillis()).isEmpty()) {

@@ -15,6 +15,7 @@ public enum GroupChannel {
     RULES(11),
     /** Each message is a certificate that ends a key epoch. It is also accepted from a revoked replica. */
     KEY_HISTORY(12),
+    FAILURE_DETECTION(13),
     MEMBERSHIP(20),
     STATE_TRANSFER(21);
 

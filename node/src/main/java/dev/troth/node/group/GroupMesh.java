@@ -191,11 +191,6 @@ public final class GroupMesh implements GroupLinks {
         return Duration.ofNanos(maxNanos);
     }
 
-    /** Replaces the connections on which this replica sends, which discards the messages that are queued on them. */
-    public void resetOutboundLinks() {
-        executor.execute(() -> outboundLinks.values().forEach(OutboundLink::resetConnection));
-    }
-
     /** Takes over a connection that another replica of this organization opened. */
     public Connection.Listener accept(Connection connection) {
         if (!connection.getRemoteOrganizationId().equals(organizationId)) {

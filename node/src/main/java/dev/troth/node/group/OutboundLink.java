@@ -94,11 +94,6 @@ final class OutboundLink {
         }
     }
 
-    void resetConnection() {
-        close();
-        connectIfNeeded();
-    }
-
     void connectIfNeeded() {
         if (attempt == null && isInUse()) {
             attempt = new Attempt();

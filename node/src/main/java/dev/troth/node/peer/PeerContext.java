@@ -22,6 +22,7 @@ final class PeerContext {
     private final KeySet initialKeySet;
     private final IdleConnectionPool idleConnectionPool;
     private final PeerDirectory directory;
+    private final FailureNotices failureNotices;
     private final RetirementTable retirements = new RetirementTable();
     private final ReceptionMonitor reception = new ReceptionMonitor();
     private volatile @Nullable ChainState chainState;
@@ -31,6 +32,7 @@ final class PeerContext {
         this.organizationId = organizationId;
         this.replicaId = replicaId;
         this.directory = new PeerDirectory(federation);
+        this.failureNotices = new FailureNotices(environment::getMonotonicNanos);
         this.idleConnectionPool = new IdleConnectionPool(environment.getNetwork());
         this.initialInboxState = InboxState.create(federation, organizationId);
         this.initialKeySet = Objects.requireNonNull(
@@ -109,6 +111,10 @@ final class PeerContext {
 
     ReceptionMonitor getReception() {
         return reception;
+    }
+
+    FailureNotices getFailureNotices() {
+        return failureNotices;
     }
 
     PeerDirectory getDirectory() {

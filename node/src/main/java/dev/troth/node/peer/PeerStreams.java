@@ -23,6 +23,7 @@ import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.node.runtime.TickSchedule;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.FailureNotice;
 import dev.troth.proto.Federation;
 import dev.troth.proto.GroupReport;
 import dev.troth.proto.GroupReportOrBuilder;
@@ -91,6 +92,7 @@ public final class PeerStreams implements Projection {
     private volatile LongSupplier initialTerm = () -> 0;
     private volatile LongSupplier currentTerm = () -> 0;
     private volatile ToLongFunction<String> handshakeTerms = _ -> Long.MAX_VALUE;
+    private FailureNotice ownNotice = FailureNotice.getDefaultInstance();
     private int sparePeerIndex;
     private long tickCount;
 
@@ -217,10 +219,17 @@ public final class PeerStreams implements Projection {
         return current == null ? List.of() : current.getSlices().take(maxBytes, maxSliceBytes);
     }
 
-    /** Returns whether a slice of some stream has been arriving for longer than an uncongested route needs. */
-    public boolean hasCongestedStream() {
-        StreamReceiver current = receiver.get();
-        return current != null && current.hasCongestedStream();
+    /** Asks the peers to report their failed members, and leaves those. Call it before {@link #start}. */
+    public void subscribeToFailureNotices() {
+        context.getIdleConnectionPool().setNoticeListener(this::forwardNotice);
+    }
+
+    /** Tells the peers which members of this organization they should not subscribe to. */
+    public void setFailedMemberIds(List<String> failedIds) {
+        sendExecutor.execute(() -> {
+            ownNotice = FailureNotice.newBuilder().addAllFailedIds(failedIds).build();
+            server.sendFailureNotice(ownNotice);
+        });
     }
 
     /** Returns the recent rate of all connections on which this replica receives streams without a proxy. */
@@ -436,6 +445,7 @@ public final class PeerStreams implements Projection {
                     .getConflictsByPeer()
                     .forEach((peerId, conflict) -> report.putDisputedCertificates(peerId, conflict.getFirst()));
             rollbackDetector.checkSuspensions();
+            server.sendFailureNotice(ownNotice);
             if (context.getChainState() != null) {
                 report.setOrganizationCount(context.getFederation().getOrganizationsCount());
             }
@@ -472,6 +482,22 @@ public final class PeerStreams implements Projection {
                     .openSpare(
                             peerId, members.get(context.getFirstMemberIndex(context.getReplicaId()) % members.size()));
         }
+    }
+
+    private void forwardNotice(String peerId, FailureNotice notice) {
+        if (applyNotice(peerId, notice)) {
+            broadcastReport(GroupReport.newBuilder().putFailureNotices(peerId, notice));
+        }
+    }
+
+    /** Returns false if {@code notice} is ignored. */
+    private boolean applyNotice(String peerId, FailureNotice notice) {
+        boolean isRecorded = context.getFailureNotices().recordNotice(peerId, notice);
+        StreamReceiver current = receiver.get();
+        if (isRecorded && current != null) {
+            receiveExecutor.execute(() -> current.probeRoutes(peerId));
+        }
+        return isRecorded;
     }
 
     private void publishStatuses(GroupReport.Builder report) {
@@ -513,6 +539,7 @@ public final class PeerStreams implements Projection {
     private void onGroupReport(String senderId, ByteString message) {
         GroupReport report = Protobufs.parseTrusted(GroupReport.parser(), message, "report of " + senderId);
         group.onReport(senderId, report);
+        report.getFailureNoticesMap().forEach(this::applyNotice);
         maxOrganizationCount.accumulateAndGet(report.getOrganizationCount(), Math::max);
         context.getReception().onMemberReport(report.getLeaderless());
         report.getConfirmedRotations()

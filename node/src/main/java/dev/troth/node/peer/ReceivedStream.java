@@ -46,6 +46,7 @@ final class ReceivedStream {
     private static final long MIN_STANDBY_ROUND_TRIP_MILLIS = 60;
 
     private static final long MAX_STANDBY_BYTES_PER_SECOND = 512 << 10;
+    private static final long MIN_BUSY_BYTES_PER_SECOND = 100;
     /** A sender normally learns a new key set from the stream within this time. */
     private static final long KEY_HISTORY_INTERVAL_MILLIS = 3_000;
 
@@ -133,6 +134,11 @@ final class ReceivedStream {
     /** Returns whether the stream is distant enough to gain from a second route, and light enough to afford one. */
     boolean needsStandby() {
         return sustainedRoundTripMillis >= MIN_STANDBY_ROUND_TRIP_MILLIS && isLight();
+    }
+
+    /** Returns whether a slice has arrived in about the last two seconds. */
+    boolean isBusy() {
+        return bytesPerSecond >= MIN_BUSY_BYTES_PER_SECOND;
     }
 
     boolean isLight() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the route of one incoming stream. Runs on the receiving executor.
  *
- * <p>One subscription is active. While it is silent or stale, the selector also subscribes to the sender's other
+ * <p>One subscription is active. While it is silent, stale or named in a {@link FailureNotices failure notice}, the selector also subscribes to the sender's other
  * replicas, through this organization's other replicas (proxies) and, after a second, through relays. The first to report
  * a current replica becomes active, and those of the same or a worse {@link RouteKind} are cancelled. The old subscription
  * stays in that race, so a false suspicion costs only duplicate slices. Better kinds are probed until one works.
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A light stream over a long distance also has a standby: a second subscription that delivers the same slices, if
  * possible through a proxy. A lost packet, a slow link of this replica or a pause of the sender's then delays nothing.
- * So has a light stream on whose route a queue grows, because the narrow link may be one machine's.
+ * So has a light stream on whose route a queue grows, because the narrow link may be one machine's, and a busy stream while its
+ * heartbeat is overdue.
  *
  * <p>Durations are sums of ticks, so a pause of this replica does not count as the peer's silence.
  */
@@ -76,6 +77,7 @@ final class RouteSelector {
     private final Map<String, Integer> attemptCountsByProxy = new HashMap<>();
     private final Map<ReplicaLink, Integer> attemptCountsByRelay = new HashMap<>();
     private final CongestionEstimator congestion = new CongestionEstimator();
+    private final SilenceDetector silence = new SilenceDetector();
     private final StallDetector stalls = new StallDetector();
     private final FallbackRelay fallback = new FallbackRelay();
     private @Nullable Subscription active;
@@ -123,6 +125,9 @@ final class RouteSelector {
                 stream.sendRequest(subscription);
             }
         }
+        long intervalMillis = receiver.getContext().getSettings().getHeartbeatIntervalMillis();
+        silence.onTick(
+                elapsedMillis, active == null || !active.hasHeartbeat() ? 0 : active.silentMillis - intervalMillis);
         Subscription expired = fallback.pollExpiry(elapsedMillis);
         if (expired != null) {
             cancel(expired);
@@ -137,15 +142,31 @@ final class RouteSelector {
         proxyProbeDelayMillis -= elapsedMillis;
         standbyDelayMillis -= elapsedMillis;
         standbyHoldMillis -= elapsedMillis;
-        probeDirectRoutes();
-        if (!Mutation.NO_PROXY_ROUTES.isActive()) {
-            probeProxies();
-        }
+        probeRoutes();
         updateStandby();
         updateHedgedRelayRequest(elapsedMillis);
         if (unhealthyMillis >= RELAY_DELAY_MILLIS || (hasOverdueRelay() && hedgedRelayRequest == null)) {
             probeRelay();
         }
+    }
+
+    /** Subscribes to the routes that could be better than the active one. */
+    void probeRoutes() {
+        probeDirectRoutes();
+        if (!Mutation.NO_PROXY_ROUTES.isActive()) {
+            probeProxies();
+        }
+    }
+
+    private boolean needsReplacement(Subscription subscription) {
+        return stalls.isStalled(subscription) || isReportedAsFailed(subscription);
+    }
+
+    private boolean isReportedAsFailed(Subscription subscription) {
+        return !subscription.relayed
+                && receiver.getContext()
+                        .getFailureNotices()
+                        .hasFailed(sender, subscription.link.getMember().getId());
     }
 
     private boolean hasOverdueRelay() {
@@ -263,7 +284,8 @@ final class RouteSelector {
             if (!stream.hasBacklog(subscription)) {
                 stalls.onBacklogDrained();
             }
-        } else if (stalls.hasFailed(subscription) && unhealthyMillis < RELAY_DELAY_MILLIS) {
+        } else if ((stalls.hasFailed(subscription) && unhealthyMillis < RELAY_DELAY_MILLIS)
+                || (isReportedAsFailed(subscription) && active != null && isHealthy() && !stalls.isStalled(active))) {
             return;
         }
         if (!isWorking(subscription)) {
@@ -274,7 +296,7 @@ final class RouteSelector {
             probeDirectRoutes();
             return;
         }
-        if (active == null || !isHealthy() || stalls.isStalled(active)) {
+        if (active == null || !isHealthy() || needsReplacement(active)) {
             activateRoute(subscription);
         } else if (hasOverdueRelay()) {
             replaceOverdueRelay(active, subscription);
@@ -297,7 +319,7 @@ final class RouteSelector {
         unhealthyMillis = 0;
         if (subscription.equals(active)
                 && subscriptions.size() > 1
-                && !stalls.isStalled(subscription)
+                && !needsReplacement(subscription)
                 && !hasOverdueRelay()) {
             subscriptions.stream()
                     .filter(other -> !other.equals(subscription) && !other.equals(standby))
@@ -457,7 +479,7 @@ final class RouteSelector {
     private boolean hasRoute(RouteKind kind) {
         return active != null
                 && active.getKind().compareTo(kind) <= 0
-                && !stalls.isStalled(active)
+                && !needsReplacement(active)
                 && (isHealthy() || (!active.hasHeartbeat() && !isSilent(active)));
     }
 
@@ -535,7 +557,10 @@ final class RouteSelector {
     }
 
     private boolean needsStandby() {
-        return stream.needsStandby() || isQueued() || congestion.isCongested();
+        return stream.needsStandby()
+                || isQueued()
+                || (silence.isSuspected() && stream.isBusy())
+                || congestion.isCongested();
     }
 
     private boolean isQueued() {

@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Receives all incoming streams during one term of leadership. {@link #getSlices}, {@link #hasCongestedStream},
+ * Receives all incoming streams during one term of leadership. {@link #getSlices},
  * {@link #getReceivedBytesPerSecond} and {@link #stop} may be called on any thread; everything else runs on the receiving executor.
  */
 final class StreamReceiver {
@@ -58,7 +58,7 @@ final class StreamReceiver {
     private long reportAgeMillis;
     private long lastSubscriptionId;
     private volatile boolean stopped;
-    private volatile boolean congested;
+    private boolean congested;
     private long tickBytes;
     /** Decays with a time constant of four ticks. */
     private volatile long receivedBytesPerSecond;
@@ -221,6 +221,13 @@ final class StreamReceiver {
         if (stream != null && !stopped) {
             stream.requestFlush();
             slices.listSlices(sender).forEach(slice -> sliceListener.onSliceQueued(slice, /* isDeferrable= */ false));
+        }
+    }
+
+    void probeRoutes(String sender) {
+        ReceivedStream stream = streams.get(sender);
+        if (stream != null && !stopped) {
+            stream.getRoutes().probeRoutes();
         }
     }
 

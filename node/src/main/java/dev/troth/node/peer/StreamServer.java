@@ -9,12 +9,13 @@ import dev.troth.node.runtime.Connection;
 import dev.troth.node.runtime.Release;
 import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.Certificate;
+import dev.troth.proto.FailureNotice;
 import dev.troth.proto.Member;
 import dev.troth.proto.OutgoingBatch;
 import dev.troth.proto.StreamRequest;
+import dev.troth.proto.StreamResponse;
 import dev.troth.protocol.json.InputErrors;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,7 +52,7 @@ final class StreamServer {
     private final ReceptionReporter reporter;
     private final RecentBatches recent = new RecentBatches();
     /** By remote organization, least recently used first. */
-    private final Map<String, SequencedSet<Client>> clients = new HashMap<>();
+    private final Map<String, SequencedSet<Client>> clients = new TreeMap<>();
 
     private final SortedMap<String, List<Session>> sessionsByReceiver = new TreeMap<>();
     /** The state after the last block in {@link #recent}, which the context's may be ahead of. */
@@ -112,6 +113,18 @@ final class StreamServer {
                     session.stream.onTick();
                 }
             }
+        }
+    }
+
+    /** Sends nothing if {@code notice} is empty: an earlier one then expires. */
+    void sendFailureNotice(FailureNotice notice) {
+        if (notice.getFailedIdsCount() > 0) {
+            ByteString frame =
+                    StreamResponse.newBuilder().setFailureNotice(notice).build().toByteString();
+            clients.values().stream()
+                    .flatMap(SequencedSet::stream)
+                    .filter(client -> client.watchesFailures && client.connection.getQueuedBytes() == 0)
+                    .forEach(client -> client.connection.send(frame));
         }
     }
 
@@ -190,6 +203,7 @@ final class StreamServer {
         final String remoteId;
         final Map<StreamId, Session> sessions = new LinkedHashMap<>();
         boolean reportedOtherFederation;
+        boolean watchesFailures;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -207,6 +221,7 @@ final class StreamServer {
 
         @Override
         public void onMessage(StreamRequest request) {
+            watchesFailures = request.getWatchesFailures();
             if (request.getAsksForReception() && isSameFederation(request)) {
                 reporter.sendReport(connection, request);
                 return;

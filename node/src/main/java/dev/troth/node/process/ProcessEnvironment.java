@@ -146,6 +146,11 @@ public final class ProcessEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public SerialExecutor createLogExecutor(String name) {
+        return workers.createExecutor(name, network.getGroupExecutor());
+    }
+
+    @Override
     public SerialExecutor createPeerExecutor(String name) {
         return workers.createExecutor(name, network.getPeerExecutor());
     }

@@ -14,7 +14,6 @@ import dev.troth.node.clock.GroupClock;
 import dev.troth.node.peer.PeerStreams;
 import dev.troth.node.replica.admin.MemorySettingPoller;
 import dev.troth.node.replica.admin.RulesActivator;
-import dev.troth.node.replication.LogStatus;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
@@ -59,11 +58,6 @@ final class BlockProposer {
     /** With the reduced timer work of such blocks, about 2,000 rounds a second. */
     private static final Duration THROTTLED_INTERVAL = Duration.ofMillis(50);
 
-    private static final Duration HANDOVER_DELAY = Duration.ofSeconds(1);
-
-    /** By then, a follower that shares this leader's slow link has reported that it is ineligible too. */
-    private static final Duration TIME_CONFIRMATION_TIMEOUT = Duration.ofSeconds(8);
-
     private final Environment environment;
     private final SerialExecutor executor;
     private final ReplicaConfig config;
@@ -75,7 +69,6 @@ final class BlockProposer {
     private final MemorySettingPoller memorySetting;
     private final StageTimer timer;
     private final BackgroundSolver solver;
-    private final DownlinkMonitor downlink;
     private final RestartSurvey restartSurvey;
     private final CommandQueue commands = new CommandQueue();
     private volatile Certified certified;
@@ -139,7 +132,6 @@ final class BlockProposer {
         @Nullable
         Long deferralEndNanos;
 
-        long nextHandoverNanos;
         boolean receiving;
 
         Leadership(
@@ -156,7 +148,6 @@ final class BlockProposer {
             this.rateLimiter = rateLimiter;
             this.checkpointPacer = new CheckpointPacer(nowNanos);
             this.proposedHeight = inheritedHeight;
-            this.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
         }
     }
 
@@ -187,7 +178,6 @@ final class BlockProposer {
         this.timer = timer;
         this.solver = solver;
         this.budgetBytes = new HeapBudget(environment.getMaxHeapBytes()).getMaxChargedBytes();
-        this.downlink = new DownlinkMonitor(environment.getMonotonicNanos());
         this.restartSurvey = new RestartSurvey(executor, log, peers, this::proposeWhenDue);
         this.certified = new Certified(loadedState.getLoadedChainState(), environment.getMonotonicNanos());
         this.sealed = new Sealed(
@@ -212,11 +202,7 @@ final class BlockProposer {
 
     void onLeaderChanged(long term) {
         timer.onLeaderChanged();
-        LogStatus status = log.getStatus();
-        String leaderId = status.leaderId();
-        restartSurvey.onLeaderChanged(status);
-        downlink.onLeaderChanged(
-                environment.getMonotonicNanos(), leaderId != null && !leaderId.equals(config.replicaId()));
+        restartSurvey.onLeaderChanged(log.getStatus());
         commands.advanceTerm(term);
         Leadership ended = leadership;
         if (ended != null && ended.receiving) {
@@ -323,18 +309,7 @@ final class BlockProposer {
         long uncertifiedCount =
                 Math.max(0, current.proposedHeight - certifiedHeight - current.stallPacer.getUncertifiedCount());
         current.pacer.setUncertifiedCount(uncertifiedCount, lastCertified.timeNanos());
-        boolean caughtUp = certifiedHeight >= current.inheritedHeight;
-        // After a suspension, a correct wall clock differs from the estimate until that is confirmed again.
-        boolean outlier = clockMillis.isPresent() && clock.isOutlier();
-        boolean unconfirmed = clock.getUnconfirmedDuration().compareTo(TIME_CONFIRMATION_TIMEOUT) >= 0;
-        boolean saturated = clockMillis.isPresent()
-                && downlink.pollSaturation(nowNanos, clock.getRoundTrips(), peers.hasCongestedStream());
-        if ((!caughtUp || outlier || unconfirmed || saturated || clock.isDisputed())
-                && nowNanos - current.nextHandoverNanos >= 0) {
-            current.nextHandoverNanos = nowNanos + HANDOVER_DELAY.toNanos();
-            log.transferLeadership();
-        }
-        if (!caughtUp || clockMillis.isEmpty()) {
+        if (certifiedHeight < current.inheritedHeight || clockMillis.isEmpty()) {
             scheduleWakeUp(nowNanos, MAX_SLEEP.toNanos());
             return;
         }

@@ -59,8 +59,9 @@ final class ExecutionPipeline {
     private final Deque<Integer> inputSizes = new ArrayDeque<>();
     private long inputBytes;
 
+    private volatile long executedHeight;
+
     // Confined to the fold executor.
-    private long executedHeight;
     private boolean isPreparingDecisions;
 
     /** {@code beforeSigning} and {@code onSealed} are called on the seal executor, before the block is certified. */
@@ -120,7 +121,7 @@ final class ExecutionPipeline {
         inputBytes -= inputSizes.removeFirst();
     }
 
-    /** Call it on the fold executor. */
+    /** Thread-safe. */
     long getExecutedHeight() {
         return executedHeight;
     }

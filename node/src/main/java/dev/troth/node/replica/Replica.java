@@ -305,6 +305,7 @@ public final class Replica implements ReplicaService {
         peers.setHistoryStatus(readiness::getHistoryStatus);
         peers.setTerms(log::getInitialTerm, () -> log.getStatus().term(), log::getHandshakeTerm);
         peers.setContacts(config.peerContacts());
+        peers.subscribeToFailureNotices();
         // Two groups that restart together answer each other's rollback checks before either allows reads.
         peers.setReadBarrier(() -> guardRead(readiness.isCurrent(), () -> waitForReadHeight(/* stale= */ false)));
         addListener(peers);
@@ -551,6 +552,11 @@ public final class Replica implements ReplicaService {
     @Override
     public boolean isServing() {
         return readiness.isServing();
+    }
+
+    @Override
+    public boolean isSuspected() {
+        return log.isSuspected();
     }
 
     @Override
@@ -827,6 +833,16 @@ public final class Replica implements ReplicaService {
         @Override
         public boolean hasSigningKey(KeySet keySet) {
             return signer.canSign(keySet.getMembersList());
+        }
+
+        @Override
+        public long getExecutedHeight() {
+            return pipeline.getExecutedHeight();
+        }
+
+        @Override
+        public void onMembersFailed(List<String> failedIds) {
+            peers.setFailedMemberIds(failedIds);
         }
 
         @Override

@@ -79,6 +79,9 @@ public interface ReplicaService {
     /** Returns whether the replica is ready, or would be if its archive had no damaged block. */
     boolean isServing();
 
+    /** Returns whether a client would probably get its answers much sooner from another replica. */
+    boolean isSuspected();
+
     /** Returns false while commands and reads are refused because this replica's state may be old. */
     boolean isCaughtUp();
 

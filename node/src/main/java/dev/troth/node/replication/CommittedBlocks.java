@@ -19,7 +19,7 @@ final class CommittedBlocks {
     private final AtomicLong lastArchivedHeight = new AtomicLong();
     private volatile long discardedHeight;
     private volatile long retainedHeight = Long.MAX_VALUE;
-    private volatile ExecutionStatus executionStatus = ExecutionStatus.UNREPORTED;
+    private volatile Eligibility eligibility = Eligibility.ELIGIBLE;
     private long height;
     private long majorityArchivedHeight;
 
@@ -74,12 +74,12 @@ final class CommittedBlocks {
         return discardedHeight;
     }
 
-    ExecutionStatus getExecutionStatus() {
-        return executionStatus;
+    Eligibility getEligibility() {
+        return eligibility;
     }
 
-    void setExecutionStatus(ExecutionStatus reported) {
-        executionStatus = reported;
+    void setEligibility(Eligibility reported) {
+        eligibility = reported;
     }
 
     long getHeight() {

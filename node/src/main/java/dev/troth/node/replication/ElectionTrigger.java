@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts a follower's pre-vote as soon as the leader's heartbeats time out or its connection closes. MicroRaft alone checks
- * once a heartbeat period, and sees no connections. A false suspicion elects nobody unless a majority shares it, because
+ * Starts a follower's pre-vote as soon as the leader's heartbeats time out, its connection closes or a majority suspects it. MicroRaft
+ * alone checks once a heartbeat period, and sees no connections. A false suspicion elects nobody unless a majority shares it, because
  * a replica that still receives heartbeats refuses the pre-vote.
  */
 final class ElectionTrigger {
@@ -25,10 +25,16 @@ final class ElectionTrigger {
 
     private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(1);
 
+    /** On the clock of {@link RaftTimers}, where it is a second or more. The leader is followed again if no election succeeds. */
+    private static final Duration MAX_IGNORED_DURATION = Duration.ofSeconds(10);
+
+    private record IgnoredLeader(String id, int term, Instant end) {}
+
     private final SerialExecutor executor;
     private final RaftNodeImpl node;
     private final RaftTimers timers;
     private Instant lastHeartbeat;
+    private @Nullable IgnoredLeader ignoredLeader;
 
     ElectionTrigger(SerialExecutor executor, RaftNodeImpl node, RaftTimers timers) {
         this.executor = executor;
@@ -46,7 +52,7 @@ final class ElectionTrigger {
     }
 
     void onLinkProgress(String peerId) {
-        if (peerId.equals(findFollowedId())) {
+        if (peerId.equals(findFollowedId()) && !isIgnored(peerId)) {
             node.leaderHeartbeatReceived();
             lastHeartbeat = timers.instant();
         }
@@ -58,6 +64,24 @@ final class ElectionTrigger {
             timers.expireHeartbeatTimeout();
             schedulePreVote(senderId, "its connection closed");
         }
+    }
+
+    /** A slow leader's messages would renew the timeout, and keep the followers' logs unequal, so they are ignored. */
+    void replaceLeader() {
+        String leaderId = findFollowedId();
+        if (leaderId != null) {
+            timers.expireHeartbeatTimeout();
+            ignoredLeader = new IgnoredLeader(
+                    leaderId, node.state().term(), timers.instant().plus(MAX_IGNORED_DURATION));
+            schedulePreVote(leaderId, "a majority finds it much slower than the other replicas");
+        }
+    }
+
+    boolean isIgnored(String senderId) {
+        return ignoredLeader != null
+                && ignoredLeader.term() == node.state().term()
+                && ignoredLeader.id().equals(senderId)
+                && timers.instant().isBefore(ignoredLeader.end());
     }
 
     private void checkHeartbeats() {

@@ -194,6 +194,11 @@ final class GroupMember {
         return local.store().createVerifier();
     }
 
+    /** Any thread may call this. */
+    long getMinSyncMicros() {
+        return local.store().getMinSyncMicros();
+    }
+
     void rewriteLog() {
         local.store().rewriteLog(getContents(), local.archiveReader());
     }

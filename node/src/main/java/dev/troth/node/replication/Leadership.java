@@ -26,8 +26,8 @@ final class Leadership {
     private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final int MIN_VOTER_COUNT = 3;
 
-    /** 2 s of the log's ticks. It counts ticks so that a pause of this process is no stall. */
-    private static final int MAX_LAGGING_TICK_COUNT = 20;
+    /** 1 s of the log's ticks. It counts ticks so that a pause of this process is no fault. */
+    private static final int MAX_UNABLE_TICK_COUNT = 10;
 
     private final Environment environment;
     private final RaftNodeImpl node;
@@ -40,10 +40,7 @@ final class Leadership {
     private @Nullable LeadershipTransfer transfer;
     private @Nullable LearnerCatchUp learner;
 
-    /** What the best successor had archived {@link #laggingTickCount} ticks ago. */
-    private long lagTargetHeight;
-
-    private int laggingTickCount;
+    private int unableTickCount;
 
     private record LeadershipTransfer(ReplicaEndpoint successor, long startNanos) {}
 
@@ -119,25 +116,11 @@ final class Leadership {
         }
     }
 
-    void resignIfUnhealthy(KeySet keySet, PeerHealth.ReplicaHealth own) {
-        Optional<PeerHealth.ReplicaHealth> best = findSuccessor(keySet).map(peers::getReplicaHealth);
-        if (best.isPresent() && own.isMuchWorseThan(best.get())) {
-            resign(keySet, "its " + own + " is much worse than " + best.get());
-        }
-    }
-
-    /**
-     * Call it on every tick. A leader proposes only a few blocks beyond its {@code certifiedHeight}, so a stall of its
-     * execution shows as a lag that lasts, and never as a large one.
-     */
-    void resignIfLagging(KeySet keySet, long certifiedHeight) {
-        if (certifiedHeight >= lagTargetHeight) {
-            laggingTickCount = 0;
-            lagTargetHeight = findSuccessor(keySet)
-                    .map(id -> peers.getReplicaHealth(id).archivedHeight())
-                    .orElse(0L);
-        } else if (++laggingTickCount >= MAX_LAGGING_TICK_COUNT) {
-            resign(keySet, "its certified_height=" + certifiedHeight + " stays behind a follower's " + lagTargetHeight);
+    /** Call it on every tick. A load or a fault that affects every replica leaves no eligible successor, and so moves nothing. */
+    void resignIfUnable(KeySet keySet, Eligibility own) {
+        unableTickCount = own == Eligibility.UNABLE && findSuccessor(keySet).isPresent() ? unableTickCount + 1 : 0;
+        if (unableTickCount >= MAX_UNABLE_TICK_COUNT) {
+            resign(keySet, "its execution lags or its clock is wrong");
         }
     }
 
@@ -158,12 +141,6 @@ final class Leadership {
                 && state.commitIndex() == state.log().lastLogOrSnapshotIndex()) {
             stepDownIfRefused(node.transferLeadership(transfer.successor()));
         }
-    }
-
-    /** Ends the term without a transfer, whose messages would wait behind the blocks in flight. */
-    void stepDownForCongestion() {
-        LOGGER.warn("The leader of term {} steps down: its links to the other replicas are congested", term);
-        node.toFollower(term);
     }
 
     /** No change toward {@code keySet} may follow a later key set in the log: {@link Recovery} relies on that. */

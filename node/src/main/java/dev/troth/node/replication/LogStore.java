@@ -47,7 +47,8 @@ final class LogStore implements RaftStore {
     private final Deque<LoggedBlock> cachedBlocks = new ArrayDeque<>();
     private final long[] recentSyncNanos = new long[SYNC_SAMPLE_COUNT];
 
-    private LongSummaryStatistics recentSyncs = Arrays.stream(recentSyncNanos).summaryStatistics();
+    private volatile LongSummaryStatistics recentSyncs =
+            Arrays.stream(recentSyncNanos).summaryStatistics();
     private long cachedBytes;
     private long syncCount;
     private long sealSyncCount;
@@ -150,7 +151,7 @@ final class LogStore implements RaftStore {
         return snapshot;
     }
 
-    /** Returns the shortest of the last few syncs, which one pause of the process does not affect. */
+    /** Returns the shortest of the last few syncs, which one pause of the process does not affect. Thread-safe. */
     long getMinSyncMicros() {
         return TimeUnit.NANOSECONDS.toMicros(recentSyncs.getMin());
     }

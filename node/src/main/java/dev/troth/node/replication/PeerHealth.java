@@ -76,12 +76,6 @@ final class PeerHealth {
         return hasMajority(otherVoterIds, this::isLive);
     }
 
-    /** As {@link #hasLiveMajority}, but does not count this replica. */
-    boolean hasLiveMajorityOfOthers(Collection<String> otherVoterIds) {
-        return Majority.ofSelfAnd(otherVoterIds)
-                .isReachedBy(otherVoterIds.stream().filter(this::isLive).count());
-    }
-
     boolean isLive(String peerId) {
         return isResponsive(peerId) || isRecent(linkProgressNanos.get(peerId));
     }

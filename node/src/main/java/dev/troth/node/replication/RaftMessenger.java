@@ -236,7 +236,7 @@ final class RaftMessenger implements Transport {
         }
         envelope.setGeneration(gate.getGeneration())
                 .setArchivedHeight(local.blocks().getArchivedHeight())
-                .setIneligible(!local.blocks().getExecutionStatus().fit())
+                .setIneligible(local.blocks().getEligibility() != Eligibility.ELIGIBLE)
                 .setSyncMicros(local.store().getMaxSyncMicros());
         mesh.send(targetId, GroupChannel.RAFT, envelope.build().toByteString());
     }

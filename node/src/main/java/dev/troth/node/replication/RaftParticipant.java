@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * {@link #advance}, which runs after every task.
  */
 final class RaftParticipant {
-    /** A leader that stepped down for congestion has the longest log, and would otherwise win the next election. */
-    private static final Duration CANDIDACY_DELAY = Duration.ofSeconds(3);
-
     private final Environment environment;
     private final GroupMesh mesh;
     private final LocalLog local;
@@ -43,7 +40,6 @@ final class RaftParticipant {
     private final RaftNodeImpl node;
     private final ElectionTrigger electionTrigger;
     private final Revoker revoker;
-    private final CongestionDetector congestion;
     private @Nullable Leadership leadership;
     private int lastLedTerm = -1;
 
@@ -62,7 +58,6 @@ final class RaftParticipant {
         this.initialKeySet = initialKeySet;
         revoker = new Revoker(mesh, local.blocks());
         peers = new PeerHealth(environment);
-        congestion = new CongestionDetector(peers);
         messenger = new RaftMessenger(mesh, local, recovery, gate, peers, this::getNode);
         stateMachine = new BlockStateMachine(local, () -> getNode().state(), mesh::setKeySet);
         timers = new RaftTimers(environment, executor, local.store()::getMinSyncMicros, this::getVoterRoundTrip);
@@ -162,6 +157,9 @@ final class RaftParticipant {
     }
 
     void receive(String senderId, RaftEnvelope envelope) {
+        if (electionTrigger.isIgnored(senderId) && envelope.getTerm() == getTerm()) {
+            return;
+        }
         messenger.receive(senderId, envelope);
         electionTrigger.onMessage(senderId);
         if (envelope.hasVoteRequest()
@@ -175,6 +173,17 @@ final class RaftParticipant {
     void onLinkProgress(String peerId) {
         messenger.onLinkProgress(peerId);
         electionTrigger.onLinkProgress(peerId);
+    }
+
+    void replaceLeader(long term) {
+        if (term == getTerm()) {
+            electionTrigger.replaceLeader();
+        }
+    }
+
+    /** Lengthens the heartbeat timeout beyond {@code allowedDelay}. */
+    void setAllowedLeaderDelay(Duration allowedDelay) {
+        timers.setAllowedDelay(allowedDelay);
     }
 
     void onDisconnected(String senderId) {
@@ -209,19 +218,7 @@ final class RaftParticipant {
         if (node.state().leader() != null) {
             timers.resetElectionBackoff();
         }
-        if (followedId != null) {
-            congestion.onFollowing();
-        }
-        boolean congested = congestion.pollCongestion(
-                leadership != null, ReplicaEndpoint.toIds(node.state().remoteVotingMembers()));
         if (leadership == null) {
-            return;
-        }
-        if (congested) {
-            leadership.stepDownForCongestion();
-            timers.postponeHeartbeatTask(CANDIDACY_DELAY);
-            // The followers would take the queued bytes for heartbeats.
-            mesh.resetOutboundLinks();
             return;
         }
         KeySet keySet = getLoggedKeySet();
@@ -234,11 +231,7 @@ final class RaftParticipant {
             leadership.reconcileVoters(keySet, local.blocks());
         }
         leadership.proposeKeySet(mesh.getKeySet(), keySet);
-        leadership.resignIfLagging(keySet, local.blocks().getExecutionStatus().certifiedHeight());
-        leadership.resignIfUnhealthy(
-                keySet,
-                new PeerHealth.ReplicaHealth(
-                        local.blocks().getArchivedHeight(), local.store().getMinSyncMicros()));
+        leadership.resignIfUnable(keySet, local.blocks().getEligibility());
     }
 
     void advance() {

@@ -2,12 +2,13 @@ package dev.troth.node.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
+import dev.troth.node.detector.FailureDetector;
+import dev.troth.node.detector.MonitoredReplica;
 import dev.troth.node.group.GroupChannel;
 import dev.troth.node.group.GroupMesh;
 import dev.troth.node.group.GroupMessages;
 import dev.troth.node.group.TermSource;
 import dev.troth.node.runtime.Environment;
-import dev.troth.node.runtime.SerialExecutor;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.DeclaredDisks;
 import dev.troth.proto.ErrorCode;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -44,13 +46,14 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private final String replicaId;
     private final KeySet initialKeySet;
     private final LogOptions options;
-    private final SerialExecutor executor;
+    private final ObservedExecutor executor;
+    private final FailureDetector detector;
     private final CommittedBlocks blocks = new CommittedBlocks();
     private final ReadHeights readHeights;
     private final AtomicLong queuedBytes = new AtomicLong();
 
     private volatile @Nullable GroupMember member;
-    private @Nullable Listener listener;
+    private volatile @Nullable Listener listener;
     private long reportedLeadingTerm;
     private volatile long initialTerm;
     private volatile LogStatus status =
@@ -68,12 +71,18 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         this.replicaId = replicaId;
         this.initialKeySet = initialKeySet;
         this.options = options;
-        executor = new ObservedExecutor(environment.createGroupIoExecutor("raft"), this::reportChanges);
+        executor = new ObservedExecutor(
+                environment.createLogExecutor("raft"), environment::getMonotonicNanos, this::reportChanges);
+        detector = new FailureDetector(environment, mesh, replicaId, new MonitoredLog());
         readHeights = new ReadHeights(environment, executor, mesh, replicaId, this::getParticipant);
-        mesh.setDisconnectListener(senderId ->
-                executor.execute(() -> runIfParticipating(participant -> participant.onDisconnected(senderId))));
-        mesh.setProgressListener(peerId ->
-                executor.execute(() -> runIfParticipating(participant -> participant.onLinkProgress(peerId))));
+        mesh.setDisconnectListener(senderId -> {
+            detector.onDisconnected(senderId);
+            executor.execute(() -> runIfParticipating(participant -> participant.onDisconnected(senderId)));
+        });
+        mesh.setProgressListener(peerId -> {
+            detector.onLinkProgress(peerId);
+            executor.execute(() -> runIfParticipating(participant -> participant.onLinkProgress(peerId)));
+        });
         mesh.setTermSource(new StatusTermSource());
         register(GroupChannel.RAFT, RaftEnvelope.parser(), this::receiveEnvelope);
         register(GroupChannel.READ_INDEX, StateProbe.parser(), this::receiveReadProbe);
@@ -106,6 +115,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             member = started;
             executor.repeat(TICK_INTERVAL, () -> {
                 readHeights.retryRounds();
+                runIfParticipating(participant ->
+                        participant.setAllowedLeaderDelay(Duration.ofNanos(detector.getAllowedLeaderDelayNanos())));
                 started.tick();
                 // A removed replica does not participate, and must know of its removal after a restart without the
                 // others.
@@ -120,6 +131,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
 
     @Override
     public void propose(long term, ByteString block) {
+        detector.recordActivity();
         executor.execute(() -> runIfParticipating(participant -> participant.propose(term, block)));
     }
 
@@ -231,8 +243,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
-    public void setExecutionStatus(long certifiedHeight, boolean fit) {
-        blocks.setExecutionStatus(new ExecutionStatus(certifiedHeight, fit));
+    public void setEligibility(Eligibility eligibility) {
+        blocks.setEligibility(eligibility);
+    }
+
+    @Override
+    public boolean isSuspected() {
+        return detector.isSelfSuspected();
     }
 
     @Override
@@ -318,6 +335,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private void receiveEnvelope(String senderId, RaftEnvelope envelope) {
         for (RaftEntry entry : envelope.getAppend().getEntriesList()) {
             if (listener != null && entry.hasBlock()) {
+                detector.recordActivity();
                 listener.onReceived(entry.getBlock().getData());
             } else if (entry.hasKeySet()) {
                 mesh.setKeySet(entry.getKeySet());
@@ -363,6 +381,36 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         if (participant != null && participant.isLeading() && reportedLeadingTerm != current.term()) {
             reportedLeadingTerm = current.term();
             listener.onLeading(current.term(), current.committedHeight());
+        }
+    }
+
+    private final class MonitoredLog implements MonitoredReplica {
+        @Override
+        public State getState() {
+            LogStatus current = status;
+            GroupMember started = member;
+            Listener startedListener = listener;
+            long syncNanos = started == null ? 0 : TimeUnit.MICROSECONDS.toNanos(started.getMinSyncMicros());
+            return new State(
+                    current.term(),
+                    replicaId.equals(current.leaderId()) ? null : current.leaderId(),
+                    current.role() != ReplicaRole.REPLICA_ROLE_RECOVERING
+                            && current.voterIds().contains(replicaId)
+                            && blocks.getEligibility() != Eligibility.UNABLE,
+                    current.committedHeight(),
+                    startedListener == null ? 0 : startedListener.getExecutedHeight(),
+                    syncNanos,
+                    Math.max(syncNanos, executor.getTaskAgeNanos()));
+        }
+
+        @Override
+        public void replaceLeader(long term) {
+            executor.execute(() -> runIfParticipating(participant -> participant.replaceLeader(term)));
+        }
+
+        @Override
+        public void setFailedIds(List<String> failedIds) {
+            Objects.requireNonNull(listener).onMembersFailed(failedIds);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.troth.node.replication;
 
+import com.google.common.primitives.Longs;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
 import io.microraft.RaftConfig;
@@ -34,6 +35,12 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
     /** A retransmission delays heartbeats by a round trip or more, so the clock slows in proportion above this one. */
     private static final long FAST_ROUND_TRIP_MICROS = 100_000;
 
+    /** The heartbeat timeout exceeds a delay of this length by a heartbeat period and a margin. */
+    private static final long DEFAULT_ALLOWED_DELAY_MICROS = 250_000;
+
+    /** However slow the other replicas are, a silent leader is replaced after 2 s. */
+    private static final long MAX_ALLOWED_DELAY_MICROS = 5 * DEFAULT_ALLOWED_DELAY_MICROS;
+
     /** A candidate doubles its timeout this often at most. */
     private static final int MAX_BACKOFF_EXPONENT = 4;
 
@@ -42,6 +49,7 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
     private final LongSupplier syncMicros;
     private final Supplier<Duration> voterRoundTrip;
     private long heartbeatRoundTripMicros;
+    private long allowedDelayMicros = DEFAULT_ALLOWED_DELAY_MICROS;
     private int candidacyCount;
     private SerialExecutor.@Nullable ScheduledTask electionTimeout;
     private long lastReadNanos;
@@ -85,6 +93,12 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
         heartbeatRoundTripMicros = TimeUnit.MICROSECONDS.convert(roundTrip);
     }
 
+    /** Slows the clock in proportion while the failure detector allows the leader a long delay. */
+    void setAllowedDelay(Duration allowedDelay) {
+        allowedDelayMicros = Math.clamp(
+                TimeUnit.MICROSECONDS.convert(allowedDelay), DEFAULT_ALLOWED_DELAY_MICROS, MAX_ALLOWED_DELAY_MICROS);
+    }
+
     void resetElectionBackoff() {
         candidacyCount = 0;
     }
@@ -98,7 +112,8 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
     void advanceClock() {
         long nanos = environment.getMonotonicNanos();
         long stepNanos = TIME_SCALE * Math.min(nanos - lastReadNanos, MAX_CLOCK_STEP_NANOS);
-        now = now.plusNanos(Math.min(
+        now = now.plusNanos(Longs.min(
+                stepNanos * DEFAULT_ALLOWED_DELAY_MICROS / allowedDelayMicros,
                 stepNanos * FAST_SYNC_MICROS / Math.max(FAST_SYNC_MICROS, syncMicros.getAsLong()),
                 stepNanos * FAST_ROUND_TRIP_MICROS / Math.max(FAST_ROUND_TRIP_MICROS, heartbeatRoundTripMicros)));
         lastReadNanos = nanos;

@@ -3,6 +3,7 @@ package dev.troth.node.replication;
 import com.google.protobuf.ByteString;
 import dev.troth.proto.BlockHeader;
 import dev.troth.proto.KeySet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -99,11 +100,11 @@ public interface ReplicatedLog {
     /** Authorizes this process alone, unless a history is known. A history begins only if a majority of the group is authorized. */
     void authorizeOwnFirstStart();
 
-    /**
-     * Reports how far this replica has certified the committed blocks, and whether it could propose as a leader. A leader
-     * whose {@code certifiedHeight} stays behind the archive of a {@code fit} follower hands over.
-     */
-    void setExecutionStatus(long certifiedHeight, boolean fit);
+    /** Initially the replica is {@code ELIGIBLE}. */
+    void setEligibility(Eligibility eligibility);
+
+    /** Returns whether a majority finds this replica much slower than itself, or has stopped answering it. */
+    boolean isSuspected();
 
     /** Returns the log's executor, so that another thread can observe whether it is stalled. */
     Executor getExecutor();
@@ -132,7 +133,7 @@ public interface ReplicatedLog {
     /** Returns the term in the last answer of {@code memberId} to the recovery handshake, or {@code Long.MAX_VALUE} without one. */
     long getHandshakeTerm(String memberId);
 
-    /** Called serially on the log's own executor, which the listener must not block. */
+    /** Unless noted, called serially on the log's own executor, which the listener must not block. */
     interface Listener {
         /** A leader has sent {@code block}, which is not yet durable here and may never be committed. */
         default void onReceived(ByteString block) {}
@@ -156,6 +157,14 @@ public interface ReplicatedLog {
         default boolean hasSigningKey(KeySet keySet) {
             return true;
         }
+
+        /** Called on the failure detector's thread. */
+        default long getExecutedHeight() {
+            return Long.MAX_VALUE;
+        }
+
+        /** The members that a majority suspects have changed. Called on the failure detector's thread. */
+        default void onMembersFailed(List<String> failedIds) {}
 
         /** Every block up to {@code height} is committed. Heights ascend, and may skip. */
         void onCommitted(long height);

@@ -40,10 +40,15 @@ public interface Environment {
 
     /**
      * Creates an executor that may share one thread with the others of its kind and with the connections inside the
-     * organization, so that a frame is received, handled and answered without waking another thread. A long task, such
-     * as a sync, then delays that traffic.
+     * organization, so that a frame is received, handled and answered without waking another thread. Its tasks must not
+     * block, because they would delay that traffic.
      */
     default SerialExecutor createGroupIoExecutor(String name) {
+        return createExecutor(name);
+    }
+
+    /** Creates an executor that may share the thread of the group's connections only while its tasks do not sync. */
+    default SerialExecutor createLogExecutor(String name) {
         return createExecutor(name);
     }
 

@@ -128,10 +128,13 @@ class FourReplicaRecoveryTest {
         TestReplica restarted = group.getFollowers().getFirst();
         TestReplica[] isolated = group.getMembersExcept(leader, restarted).toArray(TestReplica[]::new);
         TestReplica added = group.startReplica();
+        var isPromotionSent = new AtomicBoolean();
+        group.getNetwork().setFrameInterceptor((_, _, frame) -> {
+            isPromotionSent.compareAndSet(false, ReplacementTest.hasVoterChange(frame));
+            return List.of(frame);
+        });
         group.changeMembers(group.getReplicas(), leader);
-        group.waitUntil(
-                "the leader replicates to the new member",
-                () -> added.getStatus().leaderId() != null);
+        group.waitUntil("the leader sends the promotion", isPromotionSent::get);
         TestReplica.Backup backup = restarted.takeBackup();
         group.isolate(isolated);
         if (isDiskOld) {

@@ -68,7 +68,9 @@ final class HttpRoutes {
         addHealthRoute(router, "/health/live")
                 .handler(routing -> new HttpCall(service, routing).send(200, TEXT_TYPE, Buffer.buffer("live\n")));
         addHealthRoute(router, "/health/ready").handler(routing -> {
-            boolean ready = service.isServing();
+            boolean ready = routing.request().headers().contains("troth-readiness-only")
+                    ? service.isPreferable()
+                    : service.isServing();
             new HttpCall(service, routing)
                     .send(ready ? 200 : 503, TEXT_TYPE, Buffer.buffer(ready ? "ready\n" : "not ready\n"));
         });

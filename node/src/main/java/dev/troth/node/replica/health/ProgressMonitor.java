@@ -1,6 +1,7 @@
 package dev.troth.node.replica.health;
 
 import dev.troth.node.clock.GroupClock;
+import dev.troth.node.replication.Eligibility;
 import dev.troth.node.replication.ReplicatedLog;
 import dev.troth.node.runtime.Environment;
 import dev.troth.node.runtime.SerialExecutor;
@@ -27,6 +28,9 @@ public final class ProgressMonitor {
 
     /** A replica whose clock samples are all slow would delay every block. */
     private static final Duration MAX_FIT_UNCONFIRMED_DURATION = Duration.ofSeconds(3);
+
+    /** By then, a follower that shares this replica's slow link has reported that it is ineligible too. */
+    private static final Duration TIME_CONFIRMATION_TIMEOUT = Duration.ofSeconds(7);
 
     /** It is fit again after prompt samples for this long. A leader that shared its slow link has recovered by then. */
     private static final Duration SAMPLE_RECOVERY_DURATION = Duration.ofSeconds(3);
@@ -126,13 +130,18 @@ public final class ProgressMonitor {
                 storageWatchdog.checkExecutors()));
         failureReason = describeFailure(height, committedHeight);
         updatePromptSampleDuration();
-        log.setExecutionStatus(
-                height,
-                delay.compareTo(MAX_FIT_DELAY) < 0
-                        && committedHeight - height <= Readiness.MAX_LAG_BLOCKS
-                        && promptSampleDuration.compareTo(SAMPLE_RECOVERY_DURATION) >= 0
-                        && !clock.isOutlier()
-                        && !clock.isDisputed());
+        if (lag.compareTo(MAX_FIT_DELAY) >= 0
+                || committedHeight - height > Readiness.MAX_LAG_BLOCKS
+                || clock.getUnconfirmedDuration().compareTo(TIME_CONFIRMATION_TIMEOUT) >= 0
+                || clock.isOutlier()
+                || clock.isDisputed()) {
+            log.setEligibility(Eligibility.UNABLE);
+        } else if (delay.compareTo(MAX_FIT_DELAY) >= 0
+                || promptSampleDuration.compareTo(SAMPLE_RECOVERY_DURATION) < 0) {
+            log.setEligibility(Eligibility.DEGRADED);
+        } else {
+            log.setEligibility(Eligibility.ELIGIBLE);
+        }
     }
 
     private void updatePromptSampleDuration() {

@@ -332,6 +332,8 @@ class OffloadTest extends OffloadScenario {
 
     @Test
     void readsTheOtherCopyAndTheScrubRepairsAWrongOne() throws VerificationException {
+        // Each election adds a block, which must not fill another segment.
+        appendBlocks(Math.floorMod(2 - participant.getCertifiedHeight(), BLOCKS_PER_SEGMENT));
         configureStores();
         waitUntilOffloaded();
         Map<String, ByteString> expected = new TreeMap<>(firstStore.objects);

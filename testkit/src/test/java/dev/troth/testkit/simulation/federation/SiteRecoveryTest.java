@@ -879,7 +879,8 @@ class SiteRecoveryTest extends TwoOrganizationScenario {
     /** Returns a disk of the first recovery's history, with a message that the peer lacks. The second recovery uses an earlier backup. */
     private SimulatedStorage.Snapshot recoverTwiceFromOneState(Duration clockOffset) {
         return recoverTwiceFromOneState(clockOffset, () -> {
-            var _ = send(survivor, submit("unseen"));
+            // A pledge would be refused once the isolated home counts as unreachable.
+            call(survivor, openRound("unseen", 1, Duration.ofHours(2)));
             appendBlocks(survivor, "abandoned", 20);
         });
     }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * One thread of one replica stalls. A stalled sync blocks the thread of its store: {@code group-io} for the Raft log,
+ * One thread of one replica stalls. A stalled sync blocks the thread of its store: {@code raft} for the Raft log,
  * {@code archive} for the archive and {@code checkpoint} for the state store.
  */
 class StallTest extends TwoOrganizationScenario {
@@ -30,13 +30,13 @@ class StallTest extends TwoOrganizationScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"group-io", "prepare", "fold", "seal", "publish", "archive", "checkpoint"})
+    @ValueSource(strings = {"group-io", "raft", "prepare", "fold", "seal", "publish", "archive", "checkpoint"})
     void organizationServesWhileTheLeaderIsStalled(String threadName) {
         assertServesDuringStall(participant.findLeader(), findFollower(), threadName);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"group-io", "prepare", "fold", "seal", "publish", "archive", "checkpoint"})
+    @ValueSource(strings = {"group-io", "raft", "prepare", "fold", "seal", "publish", "archive", "checkpoint"})
     void organizationKeepsItsLeaderWhileAFollowerIsStalled(String threadName) {
         SimulatedReplica leader = participant.findLeader();
         long term = leader.getStatus().getTerm();
@@ -47,7 +47,7 @@ class StallTest extends TwoOrganizationScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"group-io, 2500", "fold, 5500", "publish, 5500"})
+    @CsvSource({"raft, 2500", "fold, 5500", "publish, 5500"})
     void readAtAStalledLeaderFails(String threadName, long maxMillis) {
         SimulatedReplica leader = participant.findLeader();
         var request = GetResourceRequest.newBuilder().setName("plant").build();

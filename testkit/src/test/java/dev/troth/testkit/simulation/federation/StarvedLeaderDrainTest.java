@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,24 +49,33 @@ class StarvedLeaderDrainTest extends TwoOrganizationScenario {
         assertThat(leader.getMachine().isRunning()).isFalse();
     }
 
-    /** Passes while the fault exists. The case without a signal shows that the lack of CPU time is the cause. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
+    @Test
+    void acceptsEveryPledgeIfEveryReplicaIsStarved() {
+        long startMillis = openRounds();
+        throttleEveryReplica();
+
+        assertThat(submitPledges(startMillis)).isEmpty();
+    }
+
+    /** Passes while the fault exists: the starved replicas need too long for the handover. */
+    @Test
     @Tag("known-issue")
-    void refusesPledgesAsLateIfEveryReplicaIsStarved(boolean isTerminated) {
+    void refusesPledgesAsLateIfEveryReplicaIsStarvedAndTheLeaderStops() {
         SimulatedReplica leader = home.findLeader();
         long startMillis = openRounds();
+        throttleEveryReplica();
+        simulation.schedule(ofMillis(1_500), leader::terminate);
+
+        assertThat(submitPledges(startMillis)).containsOnly(ErrorCode.ERROR_CODE_DEADLINE_PASSED);
+    }
+
+    private void throttleEveryReplica() {
         List<SimulatedMachine> machines = home.getMachines();
         for (int index = 0; index < machines.size(); index++) {
             SimulatedMachine machine = machines.get(index);
             simulation.schedule(
                     STARVED_CPU_PERIOD.multipliedBy(index).dividedBy(machines.size()), () -> throttleCpu(machine));
         }
-        if (isTerminated) {
-            simulation.schedule(ofMillis(1_500), leader::terminate);
-        }
-
-        assertThat(submitPledges(startMillis)).containsOnly(ErrorCode.ERROR_CODE_DEADLINE_PASSED);
     }
 
     /** Opens one round for each pledge, and returns 1 s before the result, which is the time of the first pledge. */

@@ -8,16 +8,15 @@ import dev.troth.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A leader that loses 5% of its frames. A loss delays the frame, and those behind it, by a retransmission timeout. */
-class LossyLeaderKnownIssueTest extends TwoOrganizationScenario {
+class LossyLeaderTest extends TwoOrganizationScenario {
     private static final int LOSS_PERCENT = 5;
     private static final Duration RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
     private static final int WRITE_COUNT = 1_000;
 
-    LossyLeaderKnownIssueTest() {
+    LossyLeaderTest() {
         super(List.of(LogOptions.DEFAULT));
     }
 
@@ -26,18 +25,16 @@ class LossyLeaderKnownIssueTest extends TwoOrganizationScenario {
         return Profile.PRODUCTION;
     }
 
-    @Tag("known-issue")
     @Test
-    void leaderThatLosesPacketsKeepsLeadingAndDelaysWrites() {
+    void replacesALeaderThatLosesPackets() {
         SimulatedReplica leader = participant.findLeader();
         long term = leader.getStatus().getTerm();
         assertThat(countSlowWrites("before")).isLessThan(WRITE_COUNT / 100);
 
         injectLoss(leader.getMachine());
 
-        // Expected failure: one of the two healthy replicas should take over.
-        assertThat(countSlowWrites("during")).isGreaterThan(WRITE_COUNT / 20);
-        assertThat(participant.findLeader().getStatus().getTerm()).isEqualTo(term);
+        assertThat(countSlowWrites("during")).isLessThan(WRITE_COUNT / 100);
+        assertThat(participant.findLeader().getStatus().getTerm()).isEqualTo(term + 1);
     }
 
     private void injectLoss(SimulatedMachine machine) {

@@ -1,0 +1,49 @@
+# One failure detector
+
+## Problem
+
+No fault of one machine should add more than 300 ms to a reply or an effect. A paused leader cost Raft's timeout of 400 ms and a failover, and eight handover rules missed a delayed, lossy or starved one.
+The same fixed timeout was too short for a busy host: [common deadlines caused elections](full-size-baseline.md) in up to seven organizations. An [earlier detector](replica-health.md) was fast, and elected needlessly at every common deadline.
+
+The conflict is real. After 150 ms, a frozen leader looks like one that will resume after 200. Only the other members' recent behavior says which is likelier.
+
+## Design
+
+| Part | Rule |
+| --- | --- |
+| Measure | Members exchange a report every 50 ms. A sibling's *delay* is the round trip, the age of the oldest report that it has not echoed, or the duration of its syncs |
+| Comparison | The *allowed* delay is 30 ms, plus twice the longest delay of the last 5 s in the fastest majority without that sibling, plus the age of the observer's own execution backlog |
+| Suspicion | The excess, limited to 50 ms, is integrated over time. A silence is suspected 100 ms after it exceeds the allowed delay |
+| Verdict | A member that a majority suspects has failed. Followers ignore such a leader and elect another. Peers get a notice on their idle connections, and the SDKs' [probes](client-hedging.md) get "not ready" |
+| Raft's timeout | It grows with the allowed delay, from 400 ms to at most 2 s |
+| Limit | One election in 30 s, and notices about a minority of the members. A second of silence confirms a suspicion, which then does not count |
+| Idle | Reports end 5 s after the last block, so an idle federation sends no more frames than before. A crowded host reports every 200 ms |
+| Routes | No sibling sees a fault between organizations. A busy stream whose heartbeat is overdue by the allowed delay starts a standby through a follower, and drops it when the route delivers again |
+
+A new member, and one that returns from an outage of over a second, counts as having had a delay of 110 ms, which gives about the old timeout for 5 s.
+
+What differs from the earlier detector:
+
+- It remembers the others' delays for 5 s instead of 320 ms. Stalls under overload are rare and long, so a short memory has usually forgotten the last one.
+- Execution lag is an excuse, and no evidence. A new leader proposes nothing until it has executed its backlog, so an election before that gains nothing.
+- The Raft log has an executor of its own, which leaves the network thread while its tasks sync. Reports, clock samples and signatures no longer wait for a disk.
+
+One handover rule remains, for faults that only the leader knows: if its clock is wrong or its execution lags by a second, and a follower has been eligible for a further second, it hands over. That also works beside followers of 0.5.0.
+`CongestionDetector`, `DownlinkMonitor` and the rules for syncs, archives and an inherited backlog are gone. The route's own detectors of queues and stalls remain.
+
+## What failed on the way
+
+- **The backlog first ended at a block's certificate.** After a power loss one follower knew of a commit that the other did not, so it waited for a signature, excused the leader, and the election took Raft's timeout: 654 ms.
+  The backlog now ends at the execution.
+- **Two throttled members waited for each other.** Above a delay of 200 ms each sent only after an echo of its last report. After a pause of 300 ms neither did for 500 ms, and the leader was replaced after it had resumed. A report now follows any received one.
+- **A resumed member echoed the oldest queued report,** which kept its delay high for another 50 ms. It now answers 1 ms after the first.
+- **The links' jitter excused a slow disk.** Syncs of 60 ms stayed below twice the simulation's scheduling delays, and the leader kept leading at 5 times the healthy p99. Syncs are now compared with the observer's own log.
+- **A standby for every overdue route** would have cost a TLS handshake for each short pause of a sender, on idle streams too.
+
+## Tests that changed
+
+- `LeadershipTest` requires that pauses of 300 ms cause no election. It passes because they follow a start or an outage. In a quiet group such a pause now does cause one, as the target demands.
+- `StallTest` stalls the log's thread under its new name, and the network thread too.
+- Every report draws from the simulated network's one random sequence, so tests that passed by chance showed it. `FourReplicaRecoveryTest` reached its scenario with 7 of 20 seeds before this change, and now waits for the promotion.
+  A scenario of `SiteRecoveryTest` raced two timeouts of 3 s for its message, and one of `OffloadTest` depended on how many elections filled its last segment. Their assertions are unchanged.
+- The scripted peers of the route tests do not subscribe to notices, like 0.5.0. With that one more frame, two of those tests met a latency outlier or a late cancellation. `PausedReplicaTest` covers the notices.
