@@ -4,12 +4,17 @@ import http.client
 import socket
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, wait
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
-# In units of `failover_timeout`. The first probe follows one interval, so a prompt response needs none.
-_PROBE_INTERVAL, _PROBE_TIMEOUT = 0.16, 0.08
+from ._connection_pool import ConnectionPool
+
+# In units of `failover_timeout`. A prompt response needs no probe, and a long poll needs few.
+HEDGE_DELAY, _PROBE_INTERVAL, _PROBE_TIMEOUT = 0.1, 0.16, 0.04
+# With it, a replica that its group suspects is not ready either. Release 0.5.0 ignores it.
+_PROBE_HEADERS = {"Troth-Readiness-Only": "true"}
 
 ConnectionFactory = Callable[[str], http.client.HTTPSConnection]
 
@@ -21,6 +26,13 @@ class ReadinessMonitor:
         self._addresses = addresses
         self._create_connection = create_connection
         self._failover_timeout = failover_timeout
+        self._probe_timeout = _PROBE_TIMEOUT * failover_timeout
+        # A pledge to a distant home outlasts the first probe's delay, which must not cost a handshake each time.
+        self._pool = ConnectionPool()
+        weakref.finalize(self, self._pool.close)
+
+    def close(self) -> None:
+        self._pool.close()
 
     @contextmanager
     def watch_request(self, address: str, request_socket: socket.socket) -> Iterator[None]:
@@ -47,18 +59,27 @@ class ReadinessMonitor:
     def wait_until_cut_off(self, address: str, finished: threading.Event) -> bool:
         """Returns False if `finished` is set first."""
         other_addresses = [other for other in self._addresses if other != address]
-        min_timeout = timeout = _PROBE_TIMEOUT * self._failover_timeout
-        with closing(self._create_connection(address)) as connection:
-            while not finished.wait(_PROBE_INTERVAL * self._failover_timeout):
+        min_timeout = _PROBE_TIMEOUT * self._failover_timeout
+        if finished.wait(HEDGE_DELAY * self._failover_timeout):
+            return False
+        with ExitStack() as cleanup:
+            connection = self._pool.take_connection(address) or self._create_connection(address)
+            cleanup.callback(connection.close)
+            while True:
                 start_time = time.monotonic()
                 probe = _start_probe(connection)
-                wait([probe], timeout)
+                wait([probe], self._probe_timeout)
                 if not _has_passed(probe) and self._has_ready_alternative(other_addresses, probe, min_timeout):
                     return True
                 wait([probe])
                 if _has_passed(probe):
-                    timeout = max(min_timeout, 2 * (time.monotonic() - start_time))
-        return False
+                    latency = time.monotonic() - start_time
+                    self._probe_timeout = max(min_timeout, 2 * latency, 0.75 * self._probe_timeout)
+                if finished.wait(_PROBE_INTERVAL * self._failover_timeout):
+                    if connection.sock:
+                        cleanup.pop_all()
+                        self._pool.return_connection(address, connection)
+                    return False
 
     def _has_ready_alternative(self, addresses: Sequence[str], probe: Future[int | None], min_timeout: float) -> bool:
         """`probe` gets as long again as the alternative took, so equally slow replicas cause no failover."""
@@ -83,7 +104,7 @@ def _has_passed(probe: Future[int | None]) -> bool:
 
 def _fetch_readiness_status(connection: http.client.HTTPSConnection) -> int | None:
     try:
-        connection.request("GET", "/health/ready")
+        connection.request("GET", "/health/ready", headers=_PROBE_HEADERS)
         response = connection.getresponse()
         response.read()
     except (OSError, http.client.HTTPException):

@@ -15,8 +15,9 @@ from urllib.parse import quote, urlencode, urlsplit
 
 from ._ca_trust import CaTrust
 from ._connection_pool import ConnectionPool
+from ._hedging import connect_with_hedge
 from ._membership import ConnectionFactory, MembershipGuard
-from ._readiness import ReadinessMonitor
+from ._readiness import HEDGE_DELAY, ReadinessMonitor
 from .errors import ApiError, UnknownResultError
 
 # The server holds a request for up to 5 s beyond its `wait` parameter.
@@ -74,8 +75,8 @@ class Reply:
 class Transport:
     """Sends each attempt on an idle connection, or on a new one.
 
-    A paused or partitioned replica fails a new TLS handshake within `failover_timeout`. A `ReadinessMonitor` detects
-    such a replica during a request, and one that is cut off only from its group.
+    A late TLS handshake is hedged by one with the next replica, and fails after `failover_timeout`. A `ReadinessMonitor`
+    detects a paused or partitioned replica during a request, and one that is cut off only from its group.
     """
 
     def __init__(
@@ -102,6 +103,7 @@ class Transport:
         self._trust = trust
         self._failover_timeout = failover_timeout
         self._handshake_timeout = failover_timeout
+        self._handshake_duration = 0.0
         self._preferred_index = 0
         self._pool = ConnectionPool()
         weakref.finalize(self, self._pool.close)
@@ -114,6 +116,7 @@ class Transport:
 
     def close(self) -> None:
         self._pool.close()
+        self._monitor.close()
 
     def skip_replica(self) -> None:
         """Starts the next request at another replica."""
@@ -142,9 +145,10 @@ class Transport:
             has_earlier_attempt = may_have_executed
             try:
                 with ExitStack() as cleanup:
-                    connection = self._pool.take_connection(address) or self._connect(
-                        address, deadline, failed_addresses
-                    )
+                    connection = self._pool.take_connection(address)
+                    if not connection:
+                        connection, index = self._connect_with_hedge(index, deadline, failed_addresses)
+                        address = self._addresses[index]
                     cleanup.callback(connection.close)
                     if self._guard:
                         self._guard.require_member(address, connection.sock, deadline)
@@ -187,6 +191,20 @@ class Transport:
             message += f"; no majority confirms the members: {shortfall}"
         raise create_timeout_error(message, request.is_write)
 
+    def _connect_with_hedge(
+        self, index: int, deadline: float, failed_addresses: set[str]
+    ) -> tuple[http.client.HTTPSConnection, int]:
+        """Returns a connection to the replica at `index` or to the next, and its index."""
+        next_index = (index + 1) % len(self._addresses)
+        if next_index == index:
+            return self._connect(self._addresses[index], deadline, failed_addresses), index
+        connection, is_next = connect_with_hedge(
+            lambda: self._connect(self._addresses[index], deadline, failed_addresses),
+            lambda: self._connect(self._addresses[next_index], deadline, failed_addresses),
+            max(HEDGE_DELAY * self._failover_timeout, 2 * self._handshake_duration),
+        )
+        return connection, next_index if is_next else index
+
     def _connect(self, address: str, deadline: float, failed_addresses: set[str]) -> http.client.HTTPSConnection:
         """Doubles the handshake's timeout once it has elapsed at every replica, because then no failover can help."""
         start_time = time.monotonic()
@@ -203,7 +221,8 @@ class Transport:
             if isinstance(error, TimeoutError) and failed_addresses.issuperset(self._addresses):
                 self._handshake_timeout = min(2 * self._handshake_timeout, max_timeout)
             raise
-        self._handshake_timeout = min(max(2 * (time.monotonic() - start_time), self._failover_timeout), max_timeout)
+        self._handshake_duration = time.monotonic() - start_time
+        self._handshake_timeout = min(max(2 * self._handshake_duration, self._failover_timeout), max_timeout)
         return connection
 
 

@@ -66,8 +66,8 @@ class Client:
     a list in the items' order, which has each item's error in place of raising it. It ends once no item has got a
     result for `timeout` seconds.
 
-    `urls` replaces the URLs of the federation file. A replica that does not complete a TLS handshake within
-    `failover_timeout` seconds is skipped.
+    `urls` replaces the URLs of the federation file. A replica that is silent for a tenth of `failover_timeout` seconds
+    is compared with the others. One that does not complete a TLS handshake within the whole of it is skipped.
 
     With `check_membership=False`, the client reaches a replica while no majority confirms the members, but sends its
     token to a removed replica too. Use it only with the URL of a known member. See journal/sdk-trust-anchors.md.

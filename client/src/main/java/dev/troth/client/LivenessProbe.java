@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * connection, so that the suspect and its alternatives are compared under equal conditions. Polls run one at a time.
  */
 final class LivenessProbe implements AutoCloseable {
+    /** About as long as a group needs to replace a paused leader. journal/client-hedging.md has the options. */
+    static final Duration DEFAULT_FAILOVER_TIMEOUT = Duration.ofMillis(200);
+
     /** Covers the TCP handshake, the TLS handshake and a request at a round-trip time of 1 s. */
     static final Duration NEW_CONNECTION_TIMEOUT = Duration.ofSeconds(5);
 
-    private static final int STALL_TIMEOUT_FACTOR = 4;
+    /** A long poll is silent by design, so a replica that has answered a probe is probed less often than one that has just stopped. */
+    private static final Duration REPEATED_PROBE_INTERVAL = Duration.ofMillis(160);
+
+    private static final int STALL_TIMEOUT_FACTOR = 6;
     private static final long MIN_UPLOAD_BYTES_PER_SECOND = 16_000;
 
     private final List<ReplicaChannel> channels;
@@ -54,7 +60,11 @@ final class LivenessProbe implements AutoCloseable {
     }
 
     static Duration getTimeUntilSilence(ReplicaChannel channel, Duration failoverTimeout) {
-        return failoverTimeout.dividedBy(2).minusNanos(channel.getNanos() - channel.getLastProgressNanos());
+        Duration timeout = failoverTimeout.dividedBy(2);
+        if (channel.wasLastProgressAProbe() && failoverTimeout.compareTo(REPEATED_PROBE_INTERVAL) > 0) {
+            timeout = Collections.max(List.of(timeout, REPEATED_PROBE_INTERVAL));
+        }
+        return timeout.minusNanos(channel.getNanos() - channel.getLastProgressNanos());
     }
 
     /** Sends the probes that are due, and returns whether the check has ended. */
@@ -65,6 +75,7 @@ final class LivenessProbe implements AutoCloseable {
             return true;
         }
         if (isSilent && suspect.hasRespondedSince(startNanos)) {
+            suspect.raiseProbeLatency(Duration.ofNanos(suspect.getNanos() - startNanos));
             return true;
         }
         if (!isSilent && !channelProbe.hasFailed()) {
@@ -109,7 +120,9 @@ final class LivenessProbe implements AutoCloseable {
             if (probe.isReady() && !probe.equals(suspectProbe)) {
                 boolean failed = channelProbe.hasFailed() || suspectProbe.hasFailed();
                 return replaceAfterTimeout(
-                        channels.get(index), elapsed, failed ? Duration.ZERO : getProbeTimeout(probe.getLatency()));
+                        channels.get(index),
+                        elapsed,
+                        failed ? Duration.ZERO : getComparisonTimeout(probe.getLatency()));
             }
         }
         return elapsed.compareTo(NEW_CONNECTION_TIMEOUT.plus(failoverTimeout)) >= 0;
@@ -124,6 +137,11 @@ final class LivenessProbe implements AutoCloseable {
 
     private Duration getProbeTimeout(Duration expectedLatency) {
         return Collections.max(List.of(failoverTimeout.dividedBy(4), expectedLatency.multipliedBy(2)));
+    }
+
+    /** The suspect has already had one probe's timeout. */
+    private Duration getComparisonTimeout(Duration alternativeLatency) {
+        return Collections.max(List.of(failoverTimeout.dividedBy(8), alternativeLatency.multipliedBy(2)));
     }
 
     private Duration getStallTimeout() {

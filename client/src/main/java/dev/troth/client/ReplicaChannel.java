@@ -37,7 +37,7 @@ final class ReplicaChannel {
     /** gRPC tries a host's addresses in turn. With Netty's 30 s, one that drops packets would outlast the call. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
 
-    /** Reduces a status to {@code ready}. It is no field of the request, which release 0.5.0 would refuse. */
+    /** Reduces a status to {@code ready}, which is then also false at a replica that its group suspects. It is no field of the request, which release 0.5.0 would refuse. */
     private static final Metadata.Key<String> READINESS_ONLY =
             Metadata.Key.of("troth-readiness-only", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -54,6 +54,7 @@ final class ReplicaChannel {
     private volatile long lastProgressNanos;
     private volatile long lastResponseNanos;
     private volatile Duration probeLatency = Duration.ZERO;
+    private volatile boolean wasLastProgressAProbe;
 
     ReplicaChannel(URI url, ManagedChannel channel, Guard guard, ChannelFactory factory) {
         this.url = url;
@@ -127,6 +128,7 @@ final class ReplicaChannel {
             MethodDescriptor<Q, R> method, CallOptions options, String token, Listener<R> listener) {
         if (openCalls.isEmpty()) {
             lastProgressNanos = getNanos();
+            wasLastProgressAProbe = false;
         }
         CallOptions traced = options.withStreamTracerFactory(new ProgressTracers(listener));
         return new Call<>(createCall(method, guard.guardCall(this, traced)), token, listener, openCalls).start();
@@ -154,15 +156,29 @@ final class ReplicaChannel {
         long nowNanos = getNanos();
         lastProgressNanos = nowNanos;
         lastResponseNanos = nowNanos;
+        wasLastProgressAProbe = false;
     }
 
     boolean hasRespondedSince(long timeNanos) {
         return lastResponseNanos - timeNanos > 0;
     }
 
+    /** One prompt answer lowers the latency only by a quarter, so recurring stalls do not each cause new connections. */
     void recordProbeLatency(Duration latency) {
-        probeLatency = latency;
+        probeLatency = probeLatency.multipliedBy(3).dividedBy(4);
+        raiseProbeLatency(latency);
         recordProgress();
+        wasLastProgressAProbe = true;
+    }
+
+    void raiseProbeLatency(Duration latency) {
+        if (latency.compareTo(probeLatency) > 0) {
+            probeLatency = latency;
+        }
+    }
+
+    boolean wasLastProgressAProbe() {
+        return wasLastProgressAProbe;
     }
 
     Duration getProbeLatency() {

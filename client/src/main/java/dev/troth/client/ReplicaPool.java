@@ -3,6 +3,7 @@ package dev.troth.client;
 import dev.troth.proto.ApiError;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,11 @@ final class ReplicaPool implements AutoCloseable {
     /** A firewall can silently discard an idle connection, so unused ones are closed. */
     private static final Duration STANDBY_IDLE_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A new process loads classes and makes its first handshakes slowly, which is no fault of a replica. */
+    private static final Duration STARTUP_DURATION = Duration.ofSeconds(5);
+
+    private static final Duration MIN_STARTUP_FAILOVER_TIMEOUT = Duration.ofMillis(400);
+
     private static final int MAX_BACKOFF_FACTOR = 16;
     private static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
@@ -45,6 +51,7 @@ final class ReplicaPool implements AutoCloseable {
     private final String token;
     private final Duration failoverTimeout;
     private final Scheduler scheduler;
+    private final long startNanos;
     private volatile boolean closed;
 
     // Guarded by this. The factor doubles with each failover that no response follows.
@@ -67,7 +74,8 @@ final class ReplicaPool implements AutoCloseable {
         this.token = token;
         this.failoverTimeout = failoverTimeout;
         this.scheduler = factory.getScheduler();
-        this.lastFailoverNanos = scheduler.getNanos();
+        this.startNanos = scheduler.getNanos();
+        this.lastFailoverNanos = startNanos;
         scheduler.runLater(this::checkSilentReplicas, CHECK_INTERVAL);
     }
 
@@ -120,7 +128,9 @@ final class ReplicaPool implements AutoCloseable {
     }
 
     Duration getFailoverTimeout() {
-        return failoverTimeout;
+        return scheduler.getNanos() - startNanos < STARTUP_DURATION.toNanos()
+                ? Collections.max(List.of(failoverTimeout, MIN_STARTUP_FAILOVER_TIMEOUT))
+                : failoverTimeout;
     }
 
     boolean isClosed() {
@@ -147,7 +157,7 @@ final class ReplicaPool implements AutoCloseable {
         if (closed) {
             return;
         }
-        Duration delay = LivenessProbe.getTimeUntilSilence(getCurrent(), failoverTimeout);
+        Duration delay = LivenessProbe.getTimeUntilSilence(getCurrent(), getFailoverTimeout());
         scheduler.runLater(
                 this::checkSilentReplicas,
                 delay.isPositive() && delay.compareTo(CHECK_INTERVAL) < 0 ? delay : CHECK_INTERVAL);
@@ -156,7 +166,8 @@ final class ReplicaPool implements AutoCloseable {
             long silenceNanos = nowNanos - channel.getLastProgressNanos();
             if (channel.hasOpenCalls()) {
                 long uncheckedNanos = nowNanos - lastCheckNanosByChannel.computeIfAbsent(channel, ignored -> nowNanos);
-                if ((LivenessProbe.isSilent(channel, failoverTimeout) || uncheckedNanos > failoverTimeout.toNanos())
+                if ((LivenessProbe.isSilent(channel, getFailoverTimeout())
+                                || uncheckedNanos > failoverTimeout.toNanos())
                         && channelsUnderCheck.add(channel)) {
                     lastCheckNanosByChannel.put(channel, nowNanos);
                     checkReplica(channel);
@@ -172,7 +183,7 @@ final class ReplicaPool implements AutoCloseable {
     private void checkReplica(ReplicaChannel suspect) {
         // The pool's token may have been revoked, and a refusal does not say whether a replica is ready.
         String probeToken = suspect.findOpenCallToken().orElse(token);
-        var check = new LivenessProbe(channels, suspect, probeToken, failoverTimeout, updateBackoffFactor());
+        var check = new LivenessProbe(channels, suspect, probeToken, getFailoverTimeout(), updateBackoffFactor());
         pollUntil(check::pollProbes, () -> {
             try (check) {
                 ReplicaChannel replacement = check.getReplacement();

@@ -32,7 +32,7 @@ public final class TrothClientBuilder {
     private @Nullable Path stateDirectory;
     private Scheduler scheduler = Scheduler.SYSTEM;
     private Duration timeout = Duration.ofSeconds(30);
-    private Duration failoverTimeout = Duration.ofMillis(320);
+    private Duration failoverTimeout = LivenessProbe.DEFAULT_FAILOVER_TIMEOUT;
 
     TrothClientBuilder() {}
 
@@ -132,8 +132,8 @@ public final class TrothClientBuilder {
     }
 
     /**
-     * Sets how long a replica may be silent before its calls move to another. Default: 320 ms. The client extends it
-     * on a slow link.
+     * Sets how long a replica may be silent before its calls move to another. Default: 200 ms. The client probes it
+     * after half of that, and extends the timeout on a slow link and in its own first 5 s.
      */
     public TrothClientBuilder setFailoverTimeout(Duration failoverTimeout) {
         this.failoverTimeout = requirePositive("failoverTimeout", failoverTimeout);

@@ -31,6 +31,8 @@ final class SimulatedReplica {
     int remainingRefusalCount;
     int connectionCount;
     boolean ready = true;
+    boolean paused;
+    int probeCount;
     String revokedToken;
     /** A page of blocks arrives in this many parts, one a second. */
     int pagePartCount;
@@ -138,6 +140,9 @@ final class SimulatedReplica {
         }
 
         private void handleRequest(Q request) {
+            if (paused) {
+                return;
+            }
             if (authorization.equals("Bearer " + revokedToken)) {
                 trailers.put(
                         CallErrors.ERROR_TRAILER,
@@ -148,6 +153,7 @@ final class SimulatedReplica {
             } else if (request instanceof ListBlocksRequest) {
                 sendPageParts(pagePartCount);
             } else if (!(request instanceof SubmitPledgeRequest pledge)) {
+                probeCount++;
                 sendResponse(ReplicaStatus.newBuilder().setReady(ready).build(), roundTripTime);
             } else if (remainingRefusalCount > 0) {
                 remainingRefusalCount--;

@@ -47,6 +47,49 @@ class SlowLinkTest {
     }
 
     @Test
+    void resendsToAnotherReplicaWithin220MillisOfAPause() {
+        first.roundTripTime = second.roundTripTime = Duration.ofMillis(2);
+        try (var client = createClient(LivenessProbe.DEFAULT_FAILOVER_TIMEOUT)) {
+            scheduler.awaitResult(client.submitPledge(createPledge(0)));
+            first.paused = true;
+            long startNanos = scheduler.getNanos();
+
+            long endNanos =
+                    scheduler.awaitResult(client.submitPledge(createPledge(1)).thenApply(_ -> scheduler.getNanos()));
+
+            assertThat(Duration.ofNanos(endNanos - startNanos)).isLessThan(Duration.ofMillis(220));
+        }
+        assertThat(second.receivedPledges).containsExactly(createPledge(1));
+    }
+
+    @Test
+    void resendsNothingAndStopsConnectingWhileEveryReplicaIsSlow() {
+        try (var client = createClient(LivenessProbe.DEFAULT_FAILOVER_TIMEOUT)) {
+            scheduler.awaitResult(client.submitPledge(createPledge(0)));
+            first.roundTripTime = second.roundTripTime = Duration.ofMillis(300);
+            first.pledgeDuration = second.pledgeDuration = Duration.ofSeconds(20);
+
+            scheduler.awaitResult(client.submitPledge(createPledge(1)));
+        }
+
+        assertThat(first.receivedPledges).containsExactly(createPledge(0), createPledge(1));
+        assertThat(second.receivedPledges).isEmpty();
+        assertThat(second.connectionCount).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void probesAboutSixTimesASecondDuringALongWait() {
+        first.roundTripTime = Duration.ofMillis(2);
+        first.pledgeDuration = Duration.ofSeconds(10);
+
+        try (var client = createClient(LivenessProbe.DEFAULT_FAILOVER_TIMEOUT)) {
+            scheduler.awaitResult(client.submitPledge(createPledge(1)));
+        }
+
+        assertThat(first.probeCount).isBetween(50, 63);
+    }
+
+    @Test
     void leavesAReplicaThatIsNotReadyAfterTheFirstTokenIsRevoked() {
         first.revokedToken = second.revokedToken = "secret";
         first.ready = false;
