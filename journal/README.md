@@ -47,6 +47,7 @@ Read these first, in this order:
 - [escrow-fold](escrow-fold.md): resources and participations are folds over their own events, and the resource owns its pledges.
 - [escrow-limits](escrow-limits.md): bounds on the memory and work of resources and pledges at their owner, with a share for each subject.
 - [grants](grants.md): from rules version 4, a resource grants kW to a round, and the home chooses the pledges.
+- [meter-leases](meter-leases.md): the registrar starts a meter's lease and the owner ends it, so a partition only delays the next holder. Has the costs of 100,000 meters.
 - [pooled-grant-schema](pooled-grant-schema.md): one grant for each home, deadline and resource: the exact rules, their model, and eight defects of the first schema.
 - [resource-ceiling](resource-ceiling.md): the admin's terms are a ceiling for an agent's puts, and the budgets of both stay in force.
 - [retirement](retirement.md): how a lost organization is retired and its rounds are abandoned, through certified messages with receipts.
@@ -83,6 +84,7 @@ Read these first, in this order:
 
 ### Membership and disk declarations
 
+- [registrar](registrar.md): one organization orders signed changes of the membership, each member verifies them, and CAs rotate without a restart.
 - [replica-recovery](replica-recovery.md): the handshake that readmits a replica whose disk may be empty or old, with its safety argument.
 - [site-recovery](site-recovery.md): after a majority is lost, its identities run once more on empty disks, and one declaration resumes the group.
 - [stale-groups](stale-groups.md): how empty, old and removed replicas are prevented from beginning a second history.
