@@ -51,8 +51,11 @@ class EscrowEventCodecTest {
     void writesEveryFieldOfEveryPledgeEvent() {
         Set<Class<?>> decodedTypes = new HashSet<>();
         for (EscrowEvent variant : listVariants(EscrowEvent.getDefaultInstance())) {
-            EscrowEvent event =
-                    variant.toBuilder().clearRoundId().setPledgeName("p").build();
+            EscrowEvent event = variant.toBuilder()
+                    .clearRoundId()
+                    .clearOutcomeTimeMillis()
+                    .setPledgeName("p")
+                    .build();
             PledgeEvent decoded = EscrowEventCodec.decodePledgeEvent(event);
             if (decoded != null) {
                 decodedTypes.add(decoded.getClass());
