@@ -13,6 +13,7 @@ import dev.troth.node.deployment.ClusterOrganization;
 import dev.troth.openadr.dispatch.SignalFormat;
 import dev.troth.openadr.dispatch.VenSession;
 import dev.troth.proto.Effect;
+import dev.troth.proto.EscrowHolder;
 import dev.troth.proto.ListEffectsRequest;
 import dev.troth.proto.Round;
 import dev.troth.proto.RoundStatus;
@@ -47,11 +48,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class MarketDayTest {
     private static final String PAGE = "docs/market-days.md";
-    private static final LocalDate DATE = LocalDate.now(ZoneOffset.UTC).plusDays(3);
 
     @TempDir
     static Path directory;
 
+    private static LocalDate deliveryDate;
     private static ManualRunner manual;
     private static TrothClient owner;
     private static Cluster cluster;
@@ -61,6 +62,7 @@ class MarketDayTest {
     /** The days of all tests close together, because each solve takes seconds. */
     @BeforeAll
     static void clearDays() throws Exception {
+        deliveryDate = LocalDate.now(ZoneOffset.UTC).plusDays(3);
         manual = new ManualRunner(directory);
         String script = manual.addBlockTimeFreeze(
                         ManualRunner.readBlocks(PAGE, "example").getFirst())
@@ -94,8 +96,8 @@ class MarketDayTest {
         troth.succeed("resource put org-01:peaker --capacity 100MW");
         troth.succeed("resource put org-02:factory --capacity 10MW");
         troth.succeed("resource put org-02:store --capacity 10MW");
-        troth.succeed(
-                "open org-01:blocks --window %sT00:00Z/8h --interval 15m --target 20MW --deadline +2s".formatted(DATE));
+        troth.succeed("open org-01:blocks --window %sT00:00Z/8h --interval 15m --target 20MW --deadline +2s"
+                .formatted(deliveryDate));
         submitBids(
                 "org-01:blocks",
                 "org-01",
@@ -120,7 +122,7 @@ class MarketDayTest {
                 96,
                 index -> LocalTime.MIDNIGHT.plusMinutes(15L * index) + (index >= 72 && index < 80 ? ",800" : ",100"));
         troth.succeed("open org-01:storage --window %s --time-zone UTC --interval 15m --targets %s --deadline +2s"
-                .formatted(DATE, targets));
+                .formatted(deliveryDate, targets));
         submitBids(
                 "org-01:storage",
                 "org-01",
@@ -139,7 +141,7 @@ class MarketDayTest {
         troth.succeed("resource put org-01:line-7 --capacity 50MW --product line");
         troth.succeed(
                 "open org-01:line --window %sT00:00Z/1h --target 40MW --zone-limit north=org-01:line-7 --deadline +2s"
-                        .formatted(DATE));
+                        .formatted(deliveryDate));
         troth.succeed("pledge org-01:line line --resource org-01:line-7 --power 50MW");
         for (String name : List.of("east", "west")) {
             troth.succeed("resource put org-02:%s --capacity 40MW --zone %s --zones north".formatted(name, name));
@@ -194,10 +196,11 @@ class MarketDayTest {
         do {
             troth.succeed("history update %s --archive %s".formatted(index, archive));
             report = CommandRunner.runExactly("history report --resource org-02:store --time-zone UTC --month %s %s"
-                            .formatted(YearMonth.from(DATE), index))
+                            .formatted(YearMonth.from(deliveryDate), index))
                     .out();
         } while (report.lines().count() == 1);
-        assertThat(report).containsPattern(DATE + "T06:00:00Z," + DATE + "T07:00:00Z,.*,10000,10000,10000.000,");
+        assertThat(report)
+                .containsPattern(deliveryDate + "T06:00:00Z," + deliveryDate + "T07:00:00Z,.*,10000,10000,10000.000,");
     }
 
     @Test
@@ -224,7 +227,7 @@ class MarketDayTest {
                 .singleElement()
                 .satisfies(event -> assertThat(event.effects())
                         .extracting(effect -> effect.start() + "/" + effect.end())
-                        .containsExactly(DATE + "T00:00:00Z/" + DATE + "T01:00:00Z"));
+                        .containsExactly(deliveryDate + "T00:00:00Z/" + deliveryDate + "T01:00:00Z"));
     }
 
     @Test
@@ -252,7 +255,8 @@ class MarketDayTest {
                 assertThat(Stream.of(scheduled.take(), scheduled.take())
                                 .map(effect -> Text.formatWindow(effect.getWindow())))
                         .containsExactlyInAnyOrder(
-                                DATE + "T06:00:00Z/" + DATE + "T07:00:00Z", DATE + "T07:00:00Z/" + DATE + "T08:00:00Z");
+                                deliveryDate + "T06:00:00Z/" + deliveryDate + "T07:00:00Z",
+                                deliveryDate + "T07:00:00Z/" + deliveryDate + "T08:00:00Z");
             } finally {
                 running.cancel(true);
             }
@@ -263,7 +267,7 @@ class MarketDayTest {
     void repeatedBidPledgesNothingTwiceAndBadTermsHoldNothing() throws IOException {
         troth.succeed("resource put org-02:turbine --capacity 10MW");
         troth.succeed("open org-01:edits --window %s --time-zone UTC --interval 1h --target 1MW --deadline +1h"
-                .formatted(DATE));
+                .formatted(deliveryDate));
         for (int repeat = 0; repeat < 2; repeat++) {
             submitBids(
                     "org-01:edits",
@@ -282,6 +286,18 @@ class MarketDayTest {
                         .err())
                 .contains("INVALID_ARGUMENT", "window.start");
         assertThat(await(owner.getResourceOrEmpty("turbine")).getHoldersList()).hasSize(2);
+    }
+
+    @Test
+    void outageWithdrawsOnlyTheBidsInItsWindow() {
+        troth.succeed("resource put org-02:boiler --capacity 10MW");
+        troth.succeed("open org-01:outage --window %sT00:00Z/4h --interval 1h --target 1MW --deadline +1h"
+                .formatted(deliveryDate));
+        troth.succeed("pledge org-01:outage boil --resource org-02:boiler --power 1MW --run 2h");
+        troth.succeed("outage org-02:boiler --window %sT00:15Z/1h --reason leak".formatted(deliveryDate));
+        assertThat(await(owner.getResourceOrEmpty("boiler")).getHoldersList())
+                .extracting(EscrowHolder::getPledgeId)
+                .containsExactly("org-02:boil.3");
     }
 
     @Test
