@@ -48,7 +48,7 @@ public final class MarketDays {
                         .addAllTargetKw(targetsKw));
     }
 
-    /** @throws IllegalArgumentException unless the round has these intervals */
+    /** Throws an IllegalArgumentException unless the round has these intervals. */
     public static Window getIntervalWindow(RoundTermsOrBuilder round, int firstIndex, int intervalCount) {
         int totalCount = round.getIntervals().getTargetKwCount();
         if (firstIndex < 0 || intervalCount < 1 || intervalCount > totalCount - firstIndex) {

@@ -12,7 +12,6 @@ import dev.troth.core.day.MarketDay;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
 import dev.troth.core.rules.WarningUpdates;
-import dev.troth.core.validation.RoundOptions;
 import dev.troth.proto.Offer;
 import dev.troth.proto.PledgeExplanation;
 import dev.troth.proto.RoundEvent;
@@ -23,9 +22,7 @@ import dev.troth.proto.WarningReason;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
@@ -34,7 +31,6 @@ final class AssuranceEvidence {
     private final List<Candidate> candidates = new ArrayList<>();
 
     private final List<Offer> offers = new ArrayList<>();
-    private final Map<Integer, Long> endMillisByNumber = new HashMap<>();
     /** The indexes of the pledges whose acknowledgement reached the home before the window's end, and still stands. */
     private final BitSet acknowledged = new BitSet();
 
@@ -50,9 +46,6 @@ final class AssuranceEvidence {
         } else if (event.getOfferAnswered().hasNumber()) {
             Offer offer = event.getOfferAnswered().getOffer();
             offers.add(offer);
-            endMillisByNumber.put(
-                    event.getOfferAnswered().getNumber(),
-                    RoundOptions.getWindow(opened.getTerms(), offer.getTerms()).getEndMillis());
             candidates.add(new Candidate(
                     Identifiers.join(event.getCause().getSender(), offer.getName()),
                     offer.getTerms(),
@@ -62,13 +55,10 @@ final class AssuranceEvidence {
             acknowledged.set(
                     event.getEffectReported().getNumber() - 1,
                     event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED
-                            && timeMillis
-                                    < endMillisByNumber.getOrDefault(
-                                            event.getEffectReported().getNumber(), 0L));
+                            && timeMillis < opened.getTerms().getWindow().getEndMillis());
         } else if (event.hasEffectsAcknowledged()) {
-            for (int number : event.getEffectsAcknowledged().getNumbersList()) {
-                acknowledged.set(number - 1, timeMillis < endMillisByNumber.getOrDefault(number, 0L));
-            }
+            boolean isTimely = timeMillis < opened.getTerms().getWindow().getEndMillis();
+            event.getEffectsAcknowledged().getNumbersList().forEach(number -> acknowledged.set(number - 1, isTimely));
         } else if (event.hasValidityReported()) {
             expired.set(
                     event.getValidityReported().getNumber() - 1,

@@ -83,7 +83,15 @@ public final class DayAudit {
 
     DayFindings createFindings(DayExplainer explainer, String homeId) {
         DayResult result = explainer.getResult();
-        var findings = DayFindings.newBuilder().setResult(result);
+        BitSet excluded = verifier.copyLive();
+        excluded.andNot(verifier.copyCallable());
+        var findings = DayFindings.newBuilder()
+                .setResult(result)
+                .addAllExcludedOrganizations(excluded.stream()
+                        .mapToObj(verifier.getDay()::getOrganizationId)
+                        .distinct()
+                        .sorted()
+                        .toList());
         for (int interval = 0; interval < verifier.getDay().getTerms().getIntervalCount(); interval++) {
             findings.addIntervalPrices(Math.round(explainer.getIntervalPrice(interval)));
         }

@@ -286,7 +286,12 @@ public final class EventDescriptions {
 
     static String describePledge(String id, PledgeTerms terms) {
         return "pledge " + id + " (" + terms.getKw() + " kW of " + terms.getResource() + ", "
-                + formatEnum(terms.getEscrow()) + ")";
+                + formatEnum(terms.getEscrow())
+                + (terms.hasWindow()
+                        ? ", " + Times.formatTime(terms.getWindow().getStartMillis()) + "/"
+                                + Times.formatTime(terms.getWindow().getEndMillis())
+                        : "")
+                + (terms.hasGroup() ? ", group " + terms.getGroup().getName() : "") + ")";
     }
 
     private static String describeAnswer(boolean refused, ApiError refusal) {

@@ -13,6 +13,7 @@ import dev.troth.proto.Window;
 import dev.troth.solver.DayExplainer;
 import dev.troth.solver.SolverOptions;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -47,11 +48,21 @@ class DayAuditTest {
         assertThat(findings.getCheapestCost()).isEqualTo("14000");
     }
 
-    private static DayFindings auditDay(long[] calledKw) {
+    @Test
+    void namesAnExcludedRivalAndGivesItsPledgesToTheGap() {
+        DayFindings findings = auditDay(new long[] {100, 0, 0}, 1);
+        assertThat(findings.getExcludedOrganizationsList()).containsExactly("rival");
+        assertThat(findings.getHomeFavored()).isFalse();
+        assertThat(Long.parseLong(findings.getResult().getLowerBound())).isBetween(13_900L, 14_000L);
+    }
+
+    private static DayFindings auditDay(long[] calledKw, int... excludedIndexes) {
         Stream<Offer> offers = Stream.of(createOffer("home", 90), createOffer("rival", 70), createOffer("other", 95));
         var all = new BitSet();
         all.set(0, calledKw.length);
-        var verifier = new DayVerifier(MarketDay.fromOffers(TERMS, offers), all, all);
+        var callable = (BitSet) all.clone();
+        IntStream.of(excludedIndexes).forEach(callable::clear);
+        var verifier = new DayVerifier(MarketDay.fromOffers(TERMS, offers), all, callable);
         var explainer = new DayExplainer(verifier, calledKw, SolverOptions.DEFAULT.withClock(() -> 0));
         return new DayAudit(verifier, calledKw).createFindings(explainer, "home");
     }

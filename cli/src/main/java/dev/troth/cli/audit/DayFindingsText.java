@@ -1,6 +1,7 @@
 package dev.troth.cli.audit;
 
 import dev.troth.cli.common.Table;
+import dev.troth.cli.common.Text;
 import dev.troth.cli.day.DayText;
 import dev.troth.client.MarketDays;
 import dev.troth.proto.DayFindings;
@@ -35,6 +36,11 @@ final class DayFindingsText {
         if (findings.getHomeFavored()) {
             out.println(
                     "WARNING: the selection favors the home. Its own pledges account for most of the excess cost, and it is paid less in the cheaper one.");
+        }
+        if (findings.getExcludedOrganizationsCount() > 0) {
+            out.println("NOTE: the home left out declined or unconfirmed pledges of "
+                    + Text.sanitize(String.join(", ", findings.getExcludedOrganizationsList()))
+                    + ". The bound covers them, and the audit's solver leaves them out too.");
         }
         var organizations = new Table("ORGANIZATION", "PAID", "PAID IN THE CHEAPEST", "SHARE OF THE GAP");
         for (OrganizationFinding own : findings.getOrganizationsList()) {

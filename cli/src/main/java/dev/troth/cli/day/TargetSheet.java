@@ -80,7 +80,7 @@ public final class TargetSheet {
         return targets.listNotes();
     }
 
-    /** @throws ApiException unless the duration of the intervals divides the window */
+    /** Throws an ApiException unless the duration of the intervals divides the window. */
     public static int countIntervals(RoundTermsOrBuilder terms) {
         long windowMillis = terms.getWindow().getEndMillis() - terms.getWindow().getStartMillis();
         long intervalMillis = terms.getIntervals().getDurationMillis();

@@ -77,7 +77,7 @@ public final class WindowOptions {
         return runLength != null;
     }
 
-    /** @param round is read only for a window without a date */
+    /** Reads {@code round} only for a window without a date. */
     public void applyTo(PledgeTerms.Builder terms, String pledgeName, Supplier<RoundTerms> round) {
         if (window != null) {
             terms.setWindow(times.resolveWindowWithin(

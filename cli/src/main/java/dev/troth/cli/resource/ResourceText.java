@@ -34,8 +34,11 @@ final class ResourceText {
                                             + formatPower(resource.getCeiling().getCapacityKw()) + ")"
                                     : ""),
                     terms.getProduct(),
-                    terms.getZone()
-                            + (terms.getZonesCount() == 0 ? "" : " (" + String.join(",", terms.getZonesList()) + ")"),
+                    (terms.getZone()
+                                    + (terms.getZonesCount() == 0
+                                            ? ""
+                                            : " (" + String.join(",", terms.getZonesList()) + ")"))
+                            .strip(),
                     String.join(",", terms.getAgentsList()));
         }
         table.print(out);

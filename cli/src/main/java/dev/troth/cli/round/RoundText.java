@@ -54,8 +54,7 @@ public final class RoundText {
                 }
             }
             default -> {
-                line.append(formatPower(round.getPledgedKw()) + " pledged" + formatPledgedScope(round, organizationId)
-                        + ", ");
+                line.append(formatPledged(round) + " pledged" + formatPledgedScope(round, organizationId) + ", ");
                 if (round.hasHoldingKw()) {
                     line.append(formatPower(round.getHoldingKw()) + " with conditions met, ");
                 }
@@ -151,6 +150,11 @@ public final class RoundText {
     /** Requires {@code assured_kw}. */
     static String formatAssured(Round round) {
         return "Assured by acknowledgements: " + formatPower(round.getAssuredKw());
+    }
+
+    /** The kW of a day's pledges are for different times, and include every alternative, so their sum means nothing. */
+    static String formatPledged(Round round) {
+        return round.getTerms().hasIntervals() ? round.getPledgeCount() + " bids" : formatPower(round.getPledgedKw());
     }
 
     /** Away from the round's home, {@code pledged_kw} covers only the reporting organization's pledges. */

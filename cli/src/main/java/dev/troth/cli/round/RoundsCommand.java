@@ -44,7 +44,7 @@ public final class RoundsCommand extends ClientCommand {
                         formatPower(round.getTerms().getTargetKw()),
                         decided
                                 ? RoundText.formatCommitment(round)
-                                : formatPower(round.getPledgedKw())
+                                : RoundText.formatPledged(round)
                                         + RoundText.formatPledgedScope(round, getOrganizationId()),
                         Times.formatTime(round.getTerms().getDeadlineMillis()));
             }

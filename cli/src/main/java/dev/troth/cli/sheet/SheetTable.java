@@ -37,7 +37,7 @@ public record SheetTable(
         }
     }
 
-    /** @param requiredColumns describes what {@code isHeader} requires, for the error message */
+    /** The error for a file without a header names {@code requiredColumns}, which describes {@code isHeader}. */
     public static SheetTable parse(
             String fileName, String text, Predicate<List<String>> isHeader, String requiredColumns) {
         for (char separator : SEPARATORS) {

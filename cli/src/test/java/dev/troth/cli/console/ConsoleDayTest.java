@@ -22,12 +22,12 @@ import org.junit.jupiter.api.Test;
 
 @ConsoleScenario.WithNewestRules
 class ConsoleDayTest extends ConsoleScenario {
-    private static final LocalDate DATE = LocalDate.now(ZoneOffset.UTC).plusDays(3);
-
     /** Returns the height of each step of a series, as a percentage of the plot's. */
     private static final String READ_STEPS = """
             const steps = document.querySelector(`#day path.${args[0]}`).getAttribute('d').matchAll(/V([0-9.]+)H/g);
             return [...steps].map(([, y]) => Math.round((220 - y) / 2)).join(' ');""";
+
+    private final LocalDate deliveryDate = LocalDate.now(ZoneOffset.UTC).plusDays(3);
 
     @Test
     void plotsTheTargetsAgainstWhatIsCommittedAndWhatRemains() {
@@ -35,7 +35,10 @@ class ConsoleDayTest extends ConsoleScenario {
         String roundId;
         try (var _ = BlockTimeFreeze.begin(cluster)) {
             RoundTerms.Builder terms = MarketDays.createDayTerms(
-                            DATE, ZoneOffset.UTC, Duration.ofHours(6), List.of(20_000L, 50_000L, 100_000L, 40_000L))
+                            deliveryDate,
+                            ZoneOffset.UTC,
+                            Duration.ofHours(6),
+                            List.of(20_000L, 50_000L, 100_000L, 40_000L))
                     .setDeadlineMillis(Instant.now().plusSeconds(2).toEpochMilli());
             roundId = await(home.openRound(OpenRoundRequest.newBuilder()
                             .setName("day")
@@ -79,7 +82,8 @@ class ConsoleDayTest extends ConsoleScenario {
 
     @Test
     void opensADayFromAPastedColumnAndCountsTheHoursOfAClockChange() {
-        LocalDate longDay = DATE.plusYears(1).withMonth(10).with(TemporalAdjusters.lastInMonth(DayOfWeek.SUNDAY));
+        LocalDate longDay =
+                deliveryDate.plusYears(1).withMonth(10).with(TemporalAdjusters.lastInMonth(DayOfWeek.SUNDAY));
         browser.clickControl("Open a round");
         browser.fillField("#timeZone", "Europe/Paris");
         Map.of(

@@ -3,7 +3,7 @@ import { countLostIntervals } from './day-state.js';
 import { html } from './dom.js';
 import { EffectFeed } from './effect-feed.js';
 import { Listing } from './listing.js';
-import { formatIds, formatInteger, formatPower } from './quantities.js';
+import { formatCount, formatIds, formatInteger, formatPower } from './quantities.js';
 import {
   describeRound,
   findRemainingKw,
@@ -101,7 +101,12 @@ export class RoundListPage {
           },
         ]
       : [
-          { title: 'Pledged', isNumeric: true, render: (round) => markOwn(round, formatPower(round.pledged_kw)) },
+          {
+            title: 'Pledged',
+            isNumeric: true,
+            render: (round) =>
+              markOwn(round, round.intervals ? formatCount(round.pledge_count, 'pledge') : formatPower(round.pledged_kw)),
+          },
           {
             title: 'Pledges accepted',
             isNumeric: true,

@@ -31,7 +31,7 @@ export function renderRoundSummary(session, round, index) {
       round.status === 'ABORTED' && renderAbortedTile(round),
       !isDecided(round) && !round.intervals && renderHoldingTile(round, index),
       round.intervals
-        ? renderTile('pledged', pledgedLabel, formatCount(round.pledge_count, 'pledge'), 'Accepted, with every alternative')
+        ? renderTile('pledged', pledgedLabel, formatInteger(round.pledge_count), 'Accepted pledges, with every alternative')
         : renderTile('pledged', pledgedLabel, formatPower(round.pledged_kw), pledgedNote),
       renderTargetTile(round),
       renderClockTile(session, round),
