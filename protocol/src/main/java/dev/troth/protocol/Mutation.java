@@ -215,6 +215,8 @@ public enum Mutation {
     STALE_PROBE_COUNTED,
     /** An answer stays fresh for ever. */
     STALE_VOTE_COUNTED,
+    /** A wait for a probe answer times out in a block behind a stall. */
+    STALL_BLOCK_ENDS_WAIT,
     /** A round searches for no call if each standby pledge exceeds {@code max_kw} at its full kW. */
     STANDBY_MINIMUM_IGNORED,
     /** A checkpoint omits the changes to a page of pledge states that an earlier one has written. */

@@ -31,6 +31,7 @@ public abstract class Actor {
 
     // Maintained by TimerQueue.
     long timerMillis = TimerQueue.NEVER;
+    boolean isTimerSuspendable;
 
     protected Actor(String id, LogHead log) {
         this.id = id;

@@ -135,12 +135,13 @@ final class Dispatcher {
         actors.escrow.getPools().monitorHolders();
         exchangeLocalMessages();
         long cancelledPledgeCount = actors.rounds.takeCancelledPledgeCount();
+        actors.rounds.advanceDeadlines(input.isBehindStall());
         if (input.isBehindStall()) {
+            fireSuspendableTimers();
             // The requests of earlier blocks had not left at this block's time, so no closing round may time out.
             actors.rounds.getScheduler().fireNoticeTimers(StateMachine.DEFAULT_TIMER_WORK);
             exchangeLocalMessages();
         } else {
-            actors.rounds.getCommonDeadlines().advanceTime(actors.log.getRules(), actors.probes);
             long remainingWork = fireRoundTimers(cancelledPledgeCount);
             if (actors.rounds.yieldGrants()) {
                 exchangeLocalMessages();
@@ -161,6 +162,31 @@ final class Dispatcher {
         actors.escrow.pruneCommitments();
     }
 
+    /** The answers that a common deadline awaits are fresh at this block's time, and may no longer be after the stall. */
+    private void fireSuspendableTimers() {
+        long remainingWork = Integer.toUnsignedLong(input.block.getCommonDeadlineWork());
+        for (long deadlineMillis :
+                actors.rounds.getCommonDeadlines().listDecidableBehindStall(actors.log.getTimeMillis())) {
+            long work = 1;
+            while (work > 0 && remainingWork > 0 && mayExtendBatches()) {
+                work = actors.rounds
+                        .getScheduler()
+                        .fireSuspendableTimers(deadlineMillis, Math.min(remainingWork, input.getTimerWork()));
+                remainingWork -= work;
+                if (work > 0) {
+                    exchangeLocalMessages();
+                }
+            }
+        }
+    }
+
+    private boolean mayExtendBatches() {
+        return actors.streams.getLargestBatchBytes()
+                                + actors.rounds.getClosures().getPendingBytes()
+                        < MAX_EXTENDED_BATCH_BYTES
+                || Mutation.UNBOUNDED_COMMON_DEADLINE.isActive();
+    }
+
     /** Returns the unused work, without that for a common deadline. */
     private long fireRoundTimers(long cancelledPledgeCount) {
         long baseWork = input.getTimerWork();
@@ -170,10 +196,7 @@ final class Dispatcher {
         while (remainingWork > 0
                 && hasDueRound()
                 && actors.rounds.getCommonDeadlines().hasPendingRounds()
-                && (actors.streams.getLargestBatchBytes()
-                                        + actors.rounds.getClosures().getPendingBytes()
-                                < MAX_EXTENDED_BATCH_BYTES
-                        || Mutation.UNBOUNDED_COMMON_DEADLINE.isActive())) {
+                && mayExtendBatches()) {
             remainingWork -= actors.rounds.getScheduler().fireTimers(Math.min(remainingWork, baseWork));
             exchangeLocalMessages();
         }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The imminent and recent deadlines of this home's rounds that many rounds share. Such rounds also share their last probes. */
@@ -24,7 +25,6 @@ public final class CommonDeadlines {
     private static final int MIN_PROBE_LEAD_MILLIS = 72;
 
     private static final int PROBE_LEAD_STEP_MILLIS = 8;
-    private static final AnswerWait NOT_STARTED = new AnswerWait(/* startMillis= */ 0, AnswerWait.NO_LAG);
 
     private final LongPredicate isSharedByManyRounds;
     private final RoundTrips roundTrips;
@@ -37,14 +37,17 @@ public final class CommonDeadlines {
     CommonDeadlines(List<CommonDeadlineRow> rows, LongPredicate isSharedByManyRounds, RoundTrips roundTrips) {
         this.isSharedByManyRounds = isSharedByManyRounds;
         this.roundTrips = roundTrips;
-        rows.forEach(row ->
-                waitsByDeadline.put(row.getDeadlineMillis(), new AnswerWait(row.getStartMillis(), row.getLagMillis())));
+        rows.forEach(row -> waitsByDeadline.put(row.getDeadlineMillis(), new AnswerWait(row)));
     }
 
     /** Takes the deadline of a round that plans its early requests. */
     void addIfCommon(long deadlineMillis) {
         if (!contains(deadlineMillis) && isSharedByManyRounds.test(deadlineMillis)) {
-            waitsByDeadline.put(deadlineMillis, NOT_STARTED);
+            waitsByDeadline.put(
+                    deadlineMillis,
+                    new AnswerWait(CommonDeadlineRow.newBuilder()
+                            .setDeadlineMillis(deadlineMillis)
+                            .build()));
         }
     }
 
@@ -79,29 +82,63 @@ public final class CommonDeadlines {
     /** Returns for how long a round with this deadline has waited behind others for its first evaluation. */
     long getBacklogMillis(long deadlineMillis, long nowMillis) {
         AnswerWait wait = findWait(deadlineMillis);
-        return wait == null ? 0 : nowMillis - wait.startMillis();
+        return wait == null ? 0 : nowMillis - wait.getStartMillis();
     }
 
     /** Returns null unless the deadline is common, and a block has fired timers since. */
     @Nullable
     AnswerWait findWait(long deadlineMillis) {
-        AnswerWait wait = waitsByDeadline.getOrDefault(deadlineMillis, NOT_STARTED);
-        return wait.equals(NOT_STARTED) ? null : wait;
+        AnswerWait wait = waitsByDeadline.get(deadlineMillis);
+        return wait == null || wait.getStartMillis() == 0 ? null : wait;
+    }
+
+    boolean isSuspended(long deadlineMillis) {
+        AnswerWait wait = waitsByDeadline.get(deadlineMillis);
+        return wait != null && wait.isSuspended();
     }
 
     /** An open round's timer is at most its deadline unless it waits, so {@code nextTimerMillis} shows whether one is due. */
     ClosingBacklog findBacklog(long nextTimerMillis) {
-        for (long deadlineMillis : waitsByDeadline.tailMap(nextTimerMillis).keySet()) {
+        ClosingBacklog backlog = ClosingBacklog.NONE;
+        for (long deadlineMillis : waitsByDeadline.keySet()) {
             Integer roundCount = pendingCountByDeadline.get(deadlineMillis);
-            if (roundCount != null) {
-                return new ClosingBacklog(deadlineMillis, roundCount);
+            if (roundCount != null && !backlog.isDue()) {
+                boolean isDue = nextTimerMillis <= deadlineMillis && !isSuspended(deadlineMillis);
+                backlog = new ClosingBacklog(deadlineMillis, roundCount, isDue);
             }
         }
-        return ClosingBacklog.NONE;
+        return backlog;
     }
 
-    /** Call it before the round timers of each block that fires them. */
-    public void advanceTime(Rules blockRules, PeerProbes probes) {
+    /**
+     * Call it before the round timers of each block.
+     *
+     * @param owners returns the probed peers that have a pledge in an unsettled round
+     */
+    void advanceWaits(PeerProbes probes, Supplier<List<String>> owners, boolean isBehindStall) {
+        waitsByDeadline.forEach((deadlineMillis, wait) -> {
+            if (wait.getStartMillis() != 0) {
+                boolean isPending = pendingCountByDeadline.containsKey(deadlineMillis);
+                wait.advanceTime(probes, isPending ? owners.get() : List.of(), isBehindStall);
+            }
+        });
+    }
+
+    /** Lists the deadlines whose suspendable rounds a block behind a stall evaluates. */
+    public List<Long> listDecidableBehindStall(long nowMillis) {
+        return waitsByDeadline.entrySet().stream()
+                .filter(entry -> entry.getValue().getStartMillis() != 0
+                        && entry.getValue().allowsStallBlock(nowMillis))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    void endBlock() {
+        waitsByDeadline.values().forEach(AnswerWait::endBlock);
+    }
+
+    /** Call it before the round timers of each block that is not behind a stall. */
+    void advanceTime(Rules blockRules, PeerProbes probes) {
         long nowMillis = probes.getTimeMillis();
         if (waitsByDeadline.isEmpty()) {
             return;
@@ -110,12 +147,19 @@ public final class CommonDeadlines {
                 .headMap(nowMillis - RETENTION_MILLIS)
                 .keySet()
                 .removeIf(deadlineMillis -> !pendingCountByDeadline.containsKey(deadlineMillis));
-        waitsByDeadline.headMap(nowMillis, /* inclusive= */ true).replaceAll((deadlineMillis, previous) -> {
-            AnswerWait wait = previous.equals(NOT_STARTED) ? new AnswerWait(nowMillis, AnswerWait.NO_LAG) : previous;
-            return blockRules.has(Feature.ANSWER_WAIT) && pendingCountByDeadline.containsKey(deadlineMillis)
-                    ? wait.advanceTime(probes)
-                    : wait;
-        });
+        waitsByDeadline
+                .headMap(nowMillis, /* inclusive= */ true)
+                .replaceAll((deadlineMillis, wait) -> wait.getStartMillis() != 0
+                        ? wait
+                        : new AnswerWait(CommonDeadlineRow.newBuilder()
+                                .setDeadlineMillis(deadlineMillis)
+                                .setStartMillis(nowMillis)
+                                .setTimeoutMillis(
+                                        blockRules.has(Feature.ANSWER_WAIT)
+                                                ? AnswerWait.computeTimeoutMillis(
+                                                        pendingCountByDeadline.getOrDefault(deadlineMillis, 0))
+                                                : 0)
+                                .build()));
         Long deadlineMillis = waitsByDeadline.higherKey(nowMillis);
         if (deadlineMillis != null) {
             for (String peerId : probes.listProbedPeers()) {
@@ -128,6 +172,14 @@ public final class CommonDeadlines {
     }
 
     public long getNextTimerMillis(long lastBlockMillis, PeerProbes probes) {
+        long nextMillis = getNextProbeMillis(lastBlockMillis, probes);
+        for (AnswerWait wait : waitsByDeadline.values()) {
+            nextMillis = Math.min(nextMillis, wait.getNextTimerMillis());
+        }
+        return nextMillis;
+    }
+
+    private long getNextProbeMillis(long lastBlockMillis, PeerProbes probes) {
         Long deadlineMillis = waitsByDeadline.higherKey(lastBlockMillis);
         return deadlineMillis == null
                 ? TimerQueue.NEVER
@@ -139,13 +191,7 @@ public final class CommonDeadlines {
     }
 
     public List<CommonDeadlineRow> toRows() {
-        return waitsByDeadline.entrySet().stream()
-                .map(entry -> CommonDeadlineRow.newBuilder()
-                        .setDeadlineMillis(entry.getKey())
-                        .setStartMillis(entry.getValue().startMillis())
-                        .setLagMillis(entry.getValue().lagMillis())
-                        .build())
-                .toList();
+        return waitsByDeadline.values().stream().map(AnswerWait::toRow).toList();
     }
 
     /** The lead is longer than one round's, because an answer that misses the deadline delays all of the rounds. */

@@ -3,6 +3,7 @@ package dev.troth.core.round;
 import dev.troth.core.actor.ActorTable;
 import dev.troth.core.actor.EventLog;
 import dev.troth.core.actor.TimerQueue;
+import dev.troth.core.home.closing.AnswerWait;
 import dev.troth.core.home.day.DayState;
 import dev.troth.core.rules.Feature;
 import dev.troth.core.rules.Rules;
@@ -13,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which rounds a block evaluates, within the block's work limit. */
 public final class RoundScheduler {
@@ -30,7 +34,7 @@ public final class RoundScheduler {
     /** Evaluates a round, and returns the work of its searches, which no estimate includes. */
     private final ToLongFunction<RoundActor> evaluator;
 
-    private final TimerQueue<RoundActor> timers = new TimerQueue<>();
+    private final TimerQueue<RoundActor> timers;
     /** The rounds whose notice became due in the executing block. */
     private final Set<RoundActor> declinedRounds = new LinkedHashSet<>();
 
@@ -40,7 +44,12 @@ public final class RoundScheduler {
     private int runningGraceCount;
 
     RoundScheduler(
-            EventLog log, ActorTable<RoundActor> rounds, Rules timerRules, ToLongFunction<RoundActor> evaluator) {
+            EventLog log,
+            ActorTable<RoundActor> rounds,
+            Rules timerRules,
+            ToLongFunction<RoundActor> evaluator,
+            LongPredicate isSuspendedDeadline) {
+        timers = new TimerQueue<>(isSuspendedDeadline);
         this.log = log;
         this.rounds = rounds;
         this.timerRules = timerRules;
@@ -48,7 +57,15 @@ public final class RoundScheduler {
     }
 
     void scheduleTimer(RoundActor round) {
-        timers.schedule(round, round.getProtocol().getDueMillis(round, timerRules));
+        long dueMillis = round.getProtocol().getDueMillis(round, timerRules);
+        timers.schedule(
+                round,
+                dueMillis,
+                dueMillis == round.getDeadlineMillis()
+                        && round.isOpen()
+                        && round.getRules().has(Feature.ANSWER_WAIT)
+                        && round.findDay() == null
+                        && AnswerWait.isSuspendable(round.getTerms()));
     }
 
     /** Adds the round to those that need heartbeat blocks if {@code sign} is 1, and removes it if -1. */
@@ -63,11 +80,22 @@ public final class RoundScheduler {
     /** Evaluates due rounds until their cost reaches {@code workLimit}, and returns that cost. */
     public long fireTimers(long workLimit) {
         updateTimerRules();
+        return evaluateRounds(() -> timers.pollDue(log.getTimeMillis()), workLimit);
+    }
+
+    /** As {@link #fireTimers}, but only for the first attempts that are suspended with {@code deadlineMillis}. */
+    public long fireSuspendableTimers(long deadlineMillis, long workLimit) {
+        updateTimerRules();
+        return evaluateRounds(() -> timers.pollSuspendable(deadlineMillis), workLimit);
+    }
+
+    private long evaluateRounds(Supplier<@Nullable RoundActor> dueRounds, long workLimit) {
         long work = 0;
         RoundActor round;
-        for (int count = 0; work < workLimit && (round = timers.pollDue(log.getTimeMillis())) != null; count++) {
+        for (int count = 0; work < workLimit && (round = dueRounds.get()) != null; count++) {
             if (count % PREFETCH_COUNT == 1) {
-                RoundPrefetching.prefetchDecisions(timers.listDue(log.getTimeMillis(), PREFETCH_COUNT), prefetcher);
+                RoundPrefetching.prefetchDecisions(
+                        timers.listDueAfter(round, round.getDeadlineMillis(), PREFETCH_COUNT), prefetcher);
             }
             work += evaluator.applyAsLong(round);
             work += EVALUATION_COST + estimateWork(round);

@@ -1,10 +1,10 @@
 package dev.troth.core.view;
 
 /**
- * The rounds that this home can evaluate from a common deadline on without further input. It only schedules blocks.
+ * This home's rounds of a common deadline that are neither decided nor parked. It only schedules blocks.
  *
- * @param roundCount an upper bound
+ * @param isDue whether a block from the deadline on would evaluate some without further input
  */
-public record ClosingBacklog(long deadlineMillis, int roundCount) {
-    public static final ClosingBacklog NONE = new ClosingBacklog(Long.MAX_VALUE, 0);
+public record ClosingBacklog(long deadlineMillis, int roundCount, boolean isDue) {
+    public static final ClosingBacklog NONE = new ClosingBacklog(Long.MAX_VALUE, 0, /* isDue= */ false);
 }

@@ -3,6 +3,7 @@ package dev.troth.core.machine;
 import static dev.troth.core.machine.Requests.DEADLINE;
 import static dev.troth.core.machine.Requests.createFirm;
 import static dev.troth.core.machine.Requests.createRoundTerms;
+import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.requirePledge;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
@@ -13,9 +14,13 @@ import dev.troth.ledger.VerificationException;
 import dev.troth.proto.Event;
 import dev.troth.proto.RoundEvent;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every deadline is common. Three of four owners meet the target, and a's pledge requires d's. A one-way trip takes 30 ms. */
 class AnswerWaitTest extends Scenario {
@@ -116,6 +121,76 @@ class AnswerWaitTest extends Scenario {
         federation.runUntil(DEADLINE + 7_200);
         assertThat(listClosingKinds())
                 .containsExactly(RoundEvent.KindCase.ATTEMPT_STARTED, RoundEvent.KindCase.DECIDED);
+    }
+
+    @Test
+    void decidesBehindAStallAsSoonAsTheAnswersArrive() {
+        pauseOwners(OWNER_IDS, 400);
+        federation.runUntil(DEADLINE + 1);
+        runStallBlocks(600);
+
+        assertThat(getRound("home:r").getDecidedAtMillis()).isEqualTo(DEADLINE + 430);
+        assertThat(hasDeferredEffect()).isFalse();
+    }
+
+    @Test
+    void endsNoWaitBehindAStall() {
+        pauseOwners(List.of("a", "b", "c"), 50);
+        federation.pause("d", DEADLINE + 700);
+        federation.runUntil(DEADLINE + 1);
+        federation.pause("b", DEADLINE + 60);
+        federation.pause("c", DEADLINE + 550);
+        runStallBlocks(600);
+
+        assertThat(listClosingKinds()).isEmpty();
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("seeds", 12));
+    }
+
+    /** The promises are checked afterward. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void decidesContendedRoundsUnderRandomPausesAndStalls(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int index = 0; index < 4; index++) {
+            openRound("home:s" + index, createRoundTerms(random.nextInt(300, 1_200)));
+            for (String ownerId : OWNER_IDS) {
+                submitAccepted(
+                        "home:s" + index, "s" + index, createShared(ownerId + ":plant", random.nextInt(100, 500)));
+            }
+        }
+        for (String ownerId : OWNER_IDS) {
+            for (long startMillis = DEADLINE - random.nextInt(1_200); startMillis < DEADLINE + 3_000; ) {
+                long endMillis = startMillis + random.nextInt(1_500);
+                federation.scheduleAction(startMillis, () -> federation.pause(ownerId, endMillis));
+                startMillis = endMillis + 1 + random.nextInt(1_500);
+            }
+        }
+        federation.getOrganization("home").blockCustomizer = block -> block.setTimerWork(random.nextInt(1, 100))
+                .setCommonDeadlineWork(random.nextInt(100))
+                .setBehindStall(random.nextBoolean());
+        federation.runUntil(DEADLINE + 3_000);
+        // After grace, the oracle expects each block to evaluate every due round.
+        federation.getOrganization("home").blockCustomizer = _ -> {};
+
+        federation.runUntil(DEADLINE + 15_000);
+
+        assertThat(federation.getOrganization("home").events)
+                .filteredOn(event -> event.getRound().hasDecided())
+                .hasSize(5);
+    }
+
+    /** The home's blocks are behind a stall until that offset, and come only with an input. */
+    private void runStallBlocks(long endOffsetMillis) {
+        TestOrganization home = federation.getOrganization("home");
+        var previous = home.blockCustomizer;
+        federation.delayTimers("home", DEADLINE + endOffsetMillis + 1);
+        home.blockCustomizer = block -> block.setBehindStall(true).setCommonDeadlineWork(1_000);
+        federation.runUntil(DEADLINE + endOffsetMillis);
+        federation.executeCommands("home", Requests.ADMIN, List.of());
+        home.blockCustomizer = previous;
     }
 
     @Test

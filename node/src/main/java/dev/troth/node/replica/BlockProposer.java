@@ -429,9 +429,9 @@ final class BlockProposer {
     }
 
     /** The rounds of a common deadline have changed rows already, and throttling them would make their answers stale. */
-    private int getCommonDeadlineWork(Leadership current, Rules rules, long nowNanos) {
+    private int getCommonDeadlineWork(Leadership current, Rules rules, long timeMillis, long nowNanos) {
         if (rules.has(Feature.CLOSING_PRIORITY)) {
-            return current.closingPacer.getWork();
+            return current.closingPacer.getWork(timeMillis);
         }
         return isStoreBehind(current, nowNanos) ? 0 : COMMON_DEADLINE_WORK;
     }
@@ -469,7 +469,7 @@ final class BlockProposer {
         boolean throttlesTimers = mustThrottleTimers(current, nowNanos);
         if (rules.has(Feature.LOGGED_TIMER_WORK)) {
             block.setTimerWork(throttlesTimers ? StateMachine.THROTTLED_TIMER_WORK : TIMER_WORK);
-            block.setCommonDeadlineWork(getCommonDeadlineWork(current, rules, nowNanos));
+            block.setCommonDeadlineWork(getCommonDeadlineWork(current, rules, timeMillis, nowNanos));
             block.setMaxRoundWork(solver.getMaxRoundWork());
         } else {
             block.setThrottlesTimers(throttlesTimers);

@@ -44,7 +44,7 @@ public final class ClosingPacer {
 
     /** Returns whether rounds are due at {@code timeMillis} that the proposed blocks will probably leave unevaluated. */
     public boolean isBlockDue(long timeMillis) {
-        return timeMillis >= backlog.deadlineMillis() && backlog.roundCount() > proposedRoundCount;
+        return backlog.isDue() && timeMillis >= backlog.deadlineMillis() && backlog.roundCount() > proposedRoundCount;
     }
 
     /** Returns whether a block may follow {@code uncertifiedCount} others, which omits those behind a stall. */
@@ -53,8 +53,8 @@ public final class ClosingPacer {
     }
 
     /** Returns the next block's {@code common_deadline_work}. */
-    public int getWork() {
-        return Math.clamp((long) WORK_PER_ROUND * getRoundsPerBlock(), 0, Integer.MAX_VALUE);
+    public int getWork(long timeMillis) {
+        return Math.clamp((long) WORK_PER_ROUND * getRoundCount(timeMillis), 0, Integer.MAX_VALUE);
     }
 
     /** The deadline's first block takes every slice, because those have the last offers and answers for its rounds. */
@@ -68,12 +68,17 @@ public final class ClosingPacer {
     public void onProposed(long height, long timeMillis) {
         proposedTimeMillis = timeMillis;
         if (timeMillis >= backlog.deadlineMillis()) {
-            unsealedBlocks.addLast(new ProposedBlock(height, getRoundsPerBlock()));
-            proposedRoundCount += getRoundsPerBlock();
+            unsealedBlocks.addLast(new ProposedBlock(height, getRoundCount(timeMillis)));
+            proposedRoundCount += unsealedBlocks.getLast().roundCount();
         }
     }
 
-    private int getRoundsPerBlock() {
-        return Math.max(MIN_ROUNDS_PER_BLOCK, Math.ceilDiv(backlog.roundCount(), MAX_BLOCK_COUNT));
+    /**
+     * Any other block after the deadline may bring the answers that the rounds await. The leader would learn of that only once it
+     * is executed, when they can be stale again, so that block may decide every round.
+     */
+    private int getRoundCount(long timeMillis) {
+        boolean isDivided = timeMillis < backlog.deadlineMillis() || isBlockDue(timeMillis);
+        return Math.max(MIN_ROUNDS_PER_BLOCK, Math.ceilDiv(backlog.roundCount(), isDivided ? MAX_BLOCK_COUNT : 1));
     }
 }

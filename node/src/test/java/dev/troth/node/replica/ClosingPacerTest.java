@@ -12,7 +12,7 @@ class ClosingPacerTest {
 
     @Test
     void proposesTheBlocksOfABacklogBeforeAnyIsSealed() {
-        pacer.setBacklog(new ClosingBacklog(DEADLINE, 4_000), 10);
+        pacer.setBacklog(new ClosingBacklog(DEADLINE, 4_000, /* isDue= */ true), 10);
         assertThat(pacer.isBlockDue(DEADLINE - 1)).isFalse();
 
         long height = 10;
@@ -27,12 +27,12 @@ class ClosingPacerTest {
 
     @Test
     void fitsAnyBacklogIntoEightBlocksAndNeverExceedsTheLogsLimit() {
-        pacer.setBacklog(new ClosingBacklog(DEADLINE, 50_000), 10);
+        pacer.setBacklog(new ClosingBacklog(DEADLINE, 50_000, /* isDue= */ true), 10);
         assertThat(pacer.mayExceedPipeline(DEADLINE, 16)).isFalse();
 
         int blockCount = 0;
         while (pacer.mayExceedPipeline(DEADLINE, 4 + blockCount)) {
-            assertThat(pacer.getWork()).isGreaterThan(50 * 50_000 / 8);
+            assertThat(pacer.getWork(DEADLINE)).isGreaterThan(50 * 50_000 / 8);
             pacer.onProposed(11 + blockCount++, DEADLINE);
         }
 
@@ -40,12 +40,20 @@ class ClosingPacerTest {
     }
 
     @Test
+    void letsOneBlockDecideAllRoundsThatAwaitAnswers() {
+        pacer.setBacklog(new ClosingBacklog(DEADLINE, 50_000, /* isDue= */ false), 10);
+
+        assertThat(pacer.isBlockDue(DEADLINE + 100)).isFalse();
+        assertThat(pacer.getWork(DEADLINE + 100)).isGreaterThan(50 * 50_000);
+    }
+
+    @Test
     void proposesAgainIfTheSealedBlockLeftMoreRoundsThanExpected() {
-        pacer.setBacklog(new ClosingBacklog(DEADLINE, 100), 10);
+        pacer.setBacklog(new ClosingBacklog(DEADLINE, 100, /* isDue= */ true), 10);
         pacer.onProposed(11, DEADLINE);
         assertThat(pacer.isBlockDue(DEADLINE)).isFalse();
 
-        pacer.setBacklog(new ClosingBacklog(DEADLINE, 90), 11);
+        pacer.setBacklog(new ClosingBacklog(DEADLINE, 90, /* isDue= */ true), 11);
 
         assertThat(pacer.isBlockDue(DEADLINE + 20)).isTrue();
         assertThat(pacer.defersLargeSlices(DEADLINE + 1_499)).isTrue();

@@ -128,7 +128,7 @@ final class SlowOrganization {
                 .setRulesVersion(Rules.NEWEST.getVersion())
                 .setSaltSeed(Hashes.ZERO)
                 .setTimerWork(TIMER_WORK)
-                .setCommonDeadlineWork(closingPacer.getWork())
+                .setCommonDeadlineWork(closingPacer.getWork(nowMillis))
                 .addCommandBatches(commands);
         commands.clearCommands();
         return (height == 1 ? block.setGenesis(genesis) : block).build();
