@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Answers each outcome with Applied. In a burst it postpones those for which nothing waits, because the homes are still
@@ -33,6 +34,9 @@ final class AppliedMessages {
 
     /** Oldest first. It can list answers that were sent early, but never starts with one. */
     private final Deque<Answer> postponed = new ArrayDeque<>();
+
+    /** Of the windows of the answers since {@link #postponed} was last empty. */
+    private long earliestStartMillis;
 
     // Of the executing block.
     private int outcomeCount;
@@ -56,6 +60,9 @@ final class AppliedMessages {
         }
         Answer answer = new Answer(round, logHash, hasDeferredEffects, timeMillis);
         if ((++outcomeCount > maxImmediateCount || continuesBurst(round)) && !hasSentDue && canPostpone(answer)) {
+            earliestStartMillis = Math.min(
+                    postponed.isEmpty() ? Long.MAX_VALUE : earliestStartMillis,
+                    round.getWindow().getStartMillis());
             postponed.addLast(answer);
             round.postponedAnswer = answer;
         } else {
@@ -76,9 +83,10 @@ final class AppliedMessages {
     }
 
     /** The rest of the block postpones nothing. */
-    void sendDue(long nowMillis, boolean isCheckpoint) {
+    void sendDue(long nowMillis, boolean isCheckpoint, LongUnaryOperator postponePastClosing) {
         long work = 0;
-        while (!postponed.isEmpty() && (isCheckpoint || (getNextDueMillis() <= nowMillis && work < WORK_PER_BLOCK))) {
+        while (!postponed.isEmpty()
+                && (isCheckpoint || (getNextDueMillis(postponePastClosing) <= nowMillis && work < WORK_PER_BLOCK))) {
             Participation round = postponed.getFirst().round();
             work += WORK_PER_ROUND + round.getPledges().getOfferedCount();
             sendPostponed(round);
@@ -91,8 +99,17 @@ final class AppliedMessages {
         hasSentDue = false;
     }
 
-    long getNextDueMillis() {
-        return postponed.isEmpty() ? TimerQueue.NEVER : postponed.getFirst().timeMillis() + DELAY_MILLIS;
+    /** Since version 6, an answer also waits while its deadline is still closing, but not past the start of a window. */
+    long getNextDueMillis(LongUnaryOperator postponePastClosing) {
+        Answer first = postponed.peekFirst();
+        if (first == null) {
+            return TimerQueue.NEVER;
+        }
+        long dueMillis = first.timeMillis() + DELAY_MILLIS;
+        long extendedMillis = postponePastClosing.applyAsLong(dueMillis);
+        return first.round().getRules().has(Feature.HASHED_APPLIED) && extendedMillis < earliestStartMillis
+                ? extendedMillis
+                : dueMillis;
     }
 
     /** A common deadline's outcomes arrive in many blocks, some of which have few. */

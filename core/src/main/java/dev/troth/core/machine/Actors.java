@@ -89,7 +89,9 @@ final class Actors {
     long getNextTimerMillis() {
         return Math.min(
                 rounds.getScheduler().getNextTimerMillis(),
-                Math.min(escrow.getNextTimerMillis(), Math.min(getNextHoldEndMillis(), getNextSummaryMillis())));
+                Math.min(
+                        escrow.getNextTimerMillis(this::postponePastClosing),
+                        Math.min(getNextHoldEndMillis(), getNextSummaryMillis())));
     }
 
     long getNextHoldEndMillis() {
@@ -100,7 +102,7 @@ final class Actors {
         return postponePastClosing(summaries.getNextDueMillis());
     }
 
-    private long postponePastClosing(long dueMillis) {
+    long postponePastClosing(long dueMillis) {
         return participations.getUndecidedCounts().postponePastClosing(dueMillis, summaries.getCount());
     }
 

@@ -234,7 +234,7 @@ public final class StateMachine {
     /** They release round windows and offer memory, so call it before {@link FlowController#sendUpdates}. */
     private void sendPostponedMessages(Dispatcher dispatcher, boolean isCheckpoint) {
         if (rules.has(Feature.POSTPONED_APPLIED)) {
-            actors.escrow.sendPostponedAnswers(isCheckpoint);
+            actors.escrow.sendPostponedAnswers(isCheckpoint, actors::postponePastClosing);
             dispatcher.deliverLocalMessages();
             actors.rounds.getPostponedOutcomes().sendDueOutcomes(timeMillis, isCheckpoint);
         }
