@@ -11,6 +11,7 @@ import dev.troth.proto.Caller;
 import dev.troth.proto.CancelRoundRequest;
 import dev.troth.proto.Effect;
 import dev.troth.proto.EffectResponse;
+import dev.troth.proto.EndRoundRequest;
 import dev.troth.proto.ErrorCode;
 import dev.troth.proto.GetPledgeRequest;
 import dev.troth.proto.GetResourceRequest;
@@ -124,6 +125,16 @@ final class OrganizationClient {
     void cancelRound(String roundId) {
         var request = CancelRoundRequest.newBuilder().setRoundId(roundId).build();
         send(service -> service.cancelRound(OPERATOR, request), reply -> reply.ifSuccess(this::recordRound));
+    }
+
+    /** An {@code atMillis} of 0 ends the round at once. */
+    void endRound(String roundId, long atMillis) {
+        var request = EndRoundRequest.newBuilder()
+                .setRoundId(roundId)
+                .setAtMillis(atMillis)
+                .setReason("simulated")
+                .build();
+        send(service -> service.endRound(OPERATOR, request), reply -> reply.ifSuccess(this::recordRound));
     }
 
     void readRound(String roundId, Consumer<Reply<Round>> onReply) {

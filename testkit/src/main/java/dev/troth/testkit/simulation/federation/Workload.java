@@ -1,6 +1,7 @@
 package dev.troth.testkit.simulation.federation;
 
 import dev.troth.checker.history.History;
+import dev.troth.core.rules.Rules;
 import dev.troth.proto.Escrow;
 import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.ResourceTerms;
@@ -10,16 +11,23 @@ import dev.troth.protocol.Identifiers;
 import dev.troth.testkit.simulation.federation.TermsGenerator.PlannedPledge;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens cohorts of rounds that share a deadline and compete for the same resources, and pledges into them. */
 final class Workload {
     private static final double STAMPEDE_PROBABILITY = 0.0005;
     private static final double GATE_PROBABILITY = 0.3;
+
+    /** That a round has intervals or zone limits, in half of the seeds that start with the newest rules. */
+    private static final double DAY_PROBABILITY = 0.5;
+
     private static final Duration FLOOD_INTERVAL = Duration.ofMillis(2);
     private static final int FLOOD_RESOURCE_COUNT = 256;
     private static final int STAMPEDE_BATCH_COUNT = 6;
@@ -28,12 +36,17 @@ final class Workload {
     private final RunContext context;
     private final Choices choices;
     private final TermsGenerator generator;
+    private final @Nullable DayTermsGenerator days;
     private final History history;
     private final int resourcesPerOrganization;
     private final int maxCohortSize;
     private final double declineProbability;
     private final List<OrganizationClient> clients = new ArrayList<>();
     private final List<String> roundIds = new ArrayList<>();
+    private final Map<String, RoundTerms> dayTermsByRoundId = new HashMap<>();
+    /** For each replacement in such a round, the name of the first pledge of its chain. */
+    private final Map<String, String> chainNames = new HashMap<>();
+
     private int nameCount;
     private boolean hasRegisteredRounds;
     private boolean stopped;
@@ -42,6 +55,10 @@ final class Workload {
         this.context = context;
         this.choices = context.createChoices();
         this.generator = new TermsGenerator(choices);
+        this.days = context.getInitialRules() == Rules.NEWEST
+                        && context.getSimulation().getSeed() / 2 % 2 == 1
+                ? new DayTermsGenerator(choices)
+                : null;
         this.history = history;
         this.resourcesPerOrganization = choices.drawElement(List.of(1, 1, 2, 3));
         this.maxCohortSize = choices.drawElement(List.of(2, 3, 8));
@@ -161,9 +178,18 @@ final class Workload {
         String roundId = Identifiers.join(home.getOrganizationId(), name);
         roundIds.add(roundId);
         boolean isRegisteredOnly = hasRegisteredRounds && choices.drawChance(0.3);
+        if (days != null && choices.drawChance(DAY_PROBABILITY)) {
+            dayTermsByRoundId.put(roundId, days.drawRound(terms));
+            if (choices.drawChance(0.15)) {
+                long atMillis = choices.drawChance(0.5) ? 0 : terms.getWindow().getStartMillis() + 12_000;
+                scheduleOperation(
+                        openDuration.plus(choices.drawDuration(100, 6_000)), () -> home.endRound(roundId, atMillis));
+            }
+        }
+        RoundTerms opened = dayTermsByRoundId.getOrDefault(roundId, terms);
         home.openRound(
                 name,
-                isRegisteredOnly ? terms.toBuilder().setRegisteredOnly(true).build() : terms,
+                isRegisteredOnly ? opened.toBuilder().setRegisteredOnly(true).build() : opened,
                 _ -> {});
         if (choices.drawChance(0.1)) {
             scheduleNear(openDuration, () -> home.cancelRound(roundId));
@@ -204,11 +230,11 @@ final class Workload {
     }
 
     private void submitPledge(String roundId, PlannedPledge pledge, List<PlannedPledge> planned) {
-        var request = SubmitPledgeRequest.newBuilder()
+        var drawn = SubmitPledgeRequest.newBuilder()
                 .setRoundId(roundId)
                 .setName(pledge.name())
-                .setTerms(generator.drawPledge(pledge.resourceId(), planned))
-                .build();
+                .setTerms(generator.drawPledge(pledge.resourceId(), planned));
+        SubmitPledgeRequest request = adaptToRound(drawn);
         OrganizationClient client = pledge.client();
         if (choices.drawChance(0.2)) {
             client.streamPledges(choices.drawChance(0.3) ? List.of(request, request) : List.of(request));
@@ -231,9 +257,21 @@ final class Workload {
                 .setName(createName("pledge"))
                 .setTerms(generator.drawPledge(pledge.resourceId(), planned).toBuilder()
                         .setEscrow(Escrow.ESCROW_SHARED)
-                        .setReplaces(pledge.getId()))
+                        .setReplaces(pledge.getId()));
+        pledge.client().submitPledge(adaptToRound(replacement), _ -> {});
+    }
+
+    private SubmitPledgeRequest adaptToRound(SubmitPledgeRequest.Builder request) {
+        RoundTerms round = dayTermsByRoundId.get(request.getRoundId());
+        if (days == null || round == null) {
+            return request.build();
+        }
+        String replacedId = request.getTerms().getReplaces();
+        String firstName = replacedId.isEmpty() ? request.getName() : Identifiers.getName(replacedId);
+        String chainName = chainNames.getOrDefault(firstName, firstName);
+        chainNames.put(request.getName(), chainName);
+        return request.setTerms(days.drawPledge(round, request.getTerms(), chainName))
                 .build();
-        pledge.client().submitPledge(replacement, _ -> {});
     }
 
     /** Enough pledges at once to fill several blocks, to fragment slices and to spread a closing over blocks. */
@@ -272,10 +310,8 @@ final class Workload {
             PledgeTerms.Builder terms = generator.drawPledge(request.getTerms().getResource(), planned).toBuilder()
                     .setEscrow(request.getTerms().getEscrow())
                     .setReplaces(Identifiers.join(client.getOrganizationId(), request.getName()));
-            var replacement = request.toBuilder()
-                    .setName(createName("pledge"))
-                    .setTerms(terms)
-                    .build();
+            var replacement = adaptToRound(
+                    request.toBuilder().setName(createName("pledge")).setTerms(terms));
             scheduleOperation(
                     choices.drawDuration(1, 1_000),
                     () -> client.submitPledge(replacement, _ -> followUp(client, replacement, planned)));
