@@ -37,7 +37,7 @@ Read these first, in this order:
 
 - [cap-selection](cap-selection.md): the cap rule removes pledges from the most expensive down, so the set stays feasible at every step.
 - [condition-solver](condition-solver.md): counters and gates compute the greatest fixed point of the conditions, and each node changes at most once.
-- [market-day](market-day.md): a solver outside the fold clears 96 intervals, and the fold verifies its selection and lower bound. Lists the wiring that remains.
+- [market-day](market-day.md): a solver outside the fold clears 96 intervals, and the fold verifies its selection and lower bound.
 - [standby](standby.md): standby is a hold, and a call after a decline is a second resolution of the round.
 
 ### Resources and escrow

@@ -6,8 +6,8 @@ A day of 96 separate rounds gave a factory with a one-hour minimum run the quart
 2.1 times the optimum. Another round committed 80 MW on a 50 MW line. One round with intervals, groups and zone limits can express all three.
 Its selection is a mixed-integer program with 130,000 variables for 4,000 resources, which no block of 20 ms can solve.
 
-So a solver runs outside the fold, and the fold verifies its proposal, with prices that prove a lower bound. The schemas (`market_day.proto`), the verifier
-(`core.day`), the escrow's arithmetic (`GroupEscrow`) and the `solver` module exist. Nothing calls them yet: see [the remaining wiring](#remaining-wiring).
+So a solver runs outside the fold, and the fold verifies its proposal, with prices that prove a lower bound. The verifier is `core.day`, the closing rules are
+`core.home.day`, and `node.day` runs the `solver` module. [The protocol](../docs/protocol.md#market-days) has the rules.
 
 ## Rules that the verifier fixes
 
@@ -102,35 +102,36 @@ Wrong guesses:
 It proved 8,112 of the 8,228 others infeasible. The baseline solved 11,441.
 Removing any of the oracle's 14 rules makes the comparison fail, and so does each of the five `day-*` planted bugs.
 
+## Closing beside the fold
+
+| Question | Decision | Rejected |
+| --- | --- | --- |
+| When does the fold read a verdict? | The leader logs the proposal, and ends the search with a second command once it has the verdict. Up to 500 pledges, both share a block | One command: the fold would wait for the model, the verification and the baseline, 0.5, 0.1 and 0.4 s at 4,000 resources |
+| Who must be fresh? | Every selected owner, so a day defers no effect | Deferred holds, which would need a rule for each interval |
+| A day without a selection or a proof | It aborts with `search_limited` after three complete searches | Waiting for the expiry, which holds every bid until the day starts |
+| When does it expire? | At the end of the first interval | At the end of the window: an outcome could then call a pledge that has ended |
+| `zone_limits` without intervals | The same path, with one interval, and 2,000 steps for each pair of pledges | A greedy rule in the ordinary selection, which can miss a target where zones overlap |
+| Who gets the `DayResult`? | The whole audience, so that each member can compare its share of the gap | The home alone |
+| Should the bound price other conditions? | No. It stays valid, and `audit explain` solves the day again | A multiplier for each condition and interval. `any_of` has no linear form without further variables, and the gain is not measured |
+
+Failures and wrong guesses:
+
+- **The ordinary grace of 3 s was too short.** An owner that was cut off for 14 s, or restarted, lost all its bids for a day that began two days later. The gaps were 17% and 48%, not under 1%. A day's default is now 60 s.
+- **So was the solver's timeout of 6 s.** With nine replicas on three cores of an overloaded server, it ended a day of 130,612 pledges at a proven gap of 24.7%. A day's search now has 20 s, and the steps end it earlier on a free core.
+- The simulation's seed 35 found a round that waited forever for an excluded owner that had been retired.
+- An owner first stored a pledge's window and group only if its round had intervals. A resource is rebuilt from its own events, which lack the round's terms, so a field bit now says so.
+
+The checker has its own model of a day (`DayModel`), and `RandomDayTest` runs it with a replay on random days with faults. Half of the simulation's seeds with the newest rules have days.
+
 ## Limits
 
-- **The bound ignores conditions other than links,** unless they can never be true. Where they bind, the proven gap misses 0.1% even for a good selection. Pricing
-  `requires_resource` and sums would change the rules, so decide on it before version 6 is pinned.
-- A day that only indivisible amounts or conditions make infeasible has no proof. The solver returns nothing, and the round must expire.
+- **The block with a large day's outcome takes far more than 20 ms.** For 130,612 pledges of three owners, two owners folded it in 1.6 s and 4.6 s of elapsed time, on the three overloaded cores above.
+  The first warning took 0.5 to 0.6 s there, and the start of the attempt 0.13 s. Other rounds wait meanwhile. Each visits every pledge; applying an outcome in several blocks would bound it.
+- A replica that has not computed a review when the search ends, as after a restart, computes it in the fold.
+- **The bound ignores conditions other than links,** unless they can never be true. Where they bind, the proven gap misses 0.1% even for a good selection.
+- A day that only indivisible amounts or conditions make infeasible has no proof.
 - The dispatch's marginal pledges count toward no zone's total and no participant count, so a condition that barely holds can be missed.
-- The search is a heuristic. It returned nothing for one small `INDIVISIBLE` day (seed 2,058), for which SCIP found a selection in 60 s, 66% above the bound.
+- The search is a heuristic. It returns nothing for one small `INDIVISIBLE` day (seed 2,058, `DaySolverKnownIssueTest`), for which SCIP found a selection in 60 s, 66% above the bound. Four seeds and four times the steps did not help.
 - The baseline can miss a valid selection, and mostly does where blocks must meet a narrow range.
-
-## Remaining wiring
-
-| Message | Field | Number |
-| --- | --- | --- |
-| `RoundTerms` | `Intervals intervals`, `repeated ZoneLimit zone_limits` | 60, 61 |
-| `PledgeTerms` | `Window window`, `PledgeGroup group` | 60, 61 |
-| `ResourceTerms`, `Offer` | `repeated string zones` | 60 |
-| `Command` | A request with a round's name and a `DayProposal`, and one for the timeout | 60, 61 |
-| `RoundDecided`, `Outcome` | `DayResult day` | 60 |
-
-Each needs `since_rules = 6`, and stays unset in a round without the new terms. Released clients reject a new field of `OutcomeSummary` and a default window in certified
-`PledgeTerms`, so add neither. `DayResult` names other organizations' shares: decide who receives it.
-
-1. **Validation.** `DayTerms` and `MarketDay` throw for invalid terms, so admission must refuse those first, with a 400. Refuse `cap_kw` and shared escrow with intervals.
-   Verification takes members x `max_count` steps a group, and condition nodes x intervals a pledge. With `participants_at_least` it holds 8 bytes x resources x intervals. Charge all three.
-2. **Escrow.** Hold `GroupEscrow`'s power and energy for a group, and release the rest at the outcome. An outcome beyond a group is an `InvalidMessage`.
-3. **Closing.** At the deadline, fix `live` and `callable`, and build the `MarketDay` beside the fold. The leader runs `DaySolver.solveDay` and logs the proposal. It cancels if it
-   loses leadership or the candidates change. Every replica computes `GreedyBaseline` and `verifyProposal` beside the fold too, because both exceed a block's 20 ms.
-4. **Decision.** Take a `Valid` proposal unless the baseline is no dearer. Abort on `Infeasible`, and ignore `Rejected`. After a logged timeout take the baseline, with
-   `search_limited`. Losing a called owner changes `callable`, and restarts step 3.
-5. **After it.** Effects with their own windows, and standby, declines, warnings and `end` by interval, do not exist. `DaySelection` has the sums and conditions that they need.
-   Nor do `zone_limits` in ordinary rounds. Upgrade the OpenADR adapter first: it assumes the round's window.
-6. **Audit.** `DayExplainer` gives its own prices, the shares at those prices, and a cause for each pledge. `node` and `audit` then depend on `solver`.
+- Validation refuses shared pledges, a standby pledge with a condition, and a `cap_kw`. Standby restores an interval's target, but no higher threshold of a condition.
+- The home counts an acknowledgement as late by the end of the round's window, not of the pledge's.

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads terms as the API documents them, whether or not their defaults are filled in. */
 final class Terms {
     private static final long DEFAULT_GRACE_MILLIS = 3_000;
+    private static final long DEFAULT_DAY_GRACE_MILLIS = 60_000;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private Terms() {}
@@ -41,7 +42,8 @@ final class Terms {
     }
 
     static long getGraceMillis(RoundTerms terms) {
-        return terms.getGraceMillis() == 0 ? DEFAULT_GRACE_MILLIS : terms.getGraceMillis();
+        long defaultMillis = terms.hasIntervals() ? DEFAULT_DAY_GRACE_MILLIS : DEFAULT_GRACE_MILLIS;
+        return terms.getGraceMillis() == 0 ? defaultMillis : terms.getGraceMillis();
     }
 
     static boolean confirmsFirmPledges(RoundTerms terms) {

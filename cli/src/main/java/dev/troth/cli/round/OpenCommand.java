@@ -58,7 +58,7 @@ public final class OpenCommand extends RoundCommand {
             names = "--grace",
             paramLabel = "DURATION",
             converter = EmptyValues.PositiveDurationConverter.class,
-            description = "How long closing waits for a vote. Default: 3s.")
+            description = "How long closing waits for a vote. Default: 3s, or 60s with --interval.")
     Duration grace = Duration.ZERO;
 
     @Option(

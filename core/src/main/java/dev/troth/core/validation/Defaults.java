@@ -15,6 +15,9 @@ public final class Defaults {
     public static final String PRODUCT = "shed";
     public static final long GRACE_MILLIS = 3_000;
 
+    /** A day without an owner's bids can cost far more, so its grace outlasts a restart of that owner. */
+    private static final long DAY_GRACE_MILLIS = 60_000;
+
     /** See {@code journal/pooled-grants.md} for the outcomes and the times of other values. */
     private static final long PRIORITY_WAIT_MILLIS = 250;
 
@@ -34,12 +37,17 @@ public final class Defaults {
                 : RoundOptions.getPeakKw(terms.getIntervals().getTargetKwList());
     }
 
+    private static long getGraceMillis(RoundTerms terms) {
+        long defaultMillis = terms.hasIntervals() ? DAY_GRACE_MILLIS : GRACE_MILLIS;
+        return terms.getGraceMillis() == 0 ? defaultMillis : terms.getGraceMillis();
+    }
+
     /** Fills in the target, the product, the grace period, firm confirmation and the cap, and sorts the audience and the zones. */
     public static RoundTerms apply(RoundTerms terms) {
         return terms.toBuilder()
                 .setProduct(terms.getProduct().isEmpty() ? PRODUCT : terms.getProduct())
                 .setTargetKw(getTargetKw(terms))
-                .setGraceMillis(terms.getGraceMillis() == 0 ? GRACE_MILLIS : terms.getGraceMillis())
+                .setGraceMillis(getGraceMillis(terms))
                 .setConfirmFirmPledges(!terms.hasConfirmFirmPledges() || terms.getConfirmFirmPledges())
                 .clearAudience()
                 .addAllAudience(new TreeSet<>(terms.getAudienceList()))

@@ -154,8 +154,19 @@ final class DayClosingTest extends DayScenario {
     }
 
     @Test
-    void solvesAgainWithoutAnOverdueOwner() {
+    void keepsAnOwnerThroughAShortOutageByDefault() {
         openDay(createDayTerms(100, 100));
+        federation.isolate("east", DEADLINE + 20_000);
+        submitProposal(createProposal(0, 100, 0, 0));
+
+        federation.runUntil(DEADLINE + 25_000);
+
+        assertThat(getPledge("east:run").getDisposition()).isEqualTo(DISPOSITION_COMMITTED);
+    }
+
+    @Test
+    void solvesAgainWithoutAnOverdueOwner() {
+        openDay(createDayTerms(100, 100).setGraceMillis(3_000));
         federation.isolate("east", DEADLINE + 60_000);
         submitProposal(createProposal(0, 100, 0, 0));
         federation.runUntil(DEADLINE + 4_000);
@@ -169,7 +180,7 @@ final class DayClosingTest extends DayScenario {
 
     @Test
     void waitsForAnOverdueOwnerThatItNeeds() {
-        openDay(createDayTerms(150, 100));
+        openDay(createDayTerms(150, 100).setGraceMillis(3_000));
         federation.isolate("east", DEADLINE + 60_000);
         submitProposal(createProposal(0, 100, 50, 0));
         federation.runUntil(DEADLINE + 4_000);
@@ -185,7 +196,7 @@ final class DayClosingTest extends DayScenario {
 
     @Test
     void stopsWaitingForAnOwnerThatIsRetired() {
-        openDay(createDayTerms(150, 100));
+        openDay(createDayTerms(150, 100).setGraceMillis(3_000));
         federation.isolate("east", DEADLINE + 60_000);
         submitProposal(createProposal(0, 100, 50, 0));
         federation.runUntil(DEADLINE + 4_000);

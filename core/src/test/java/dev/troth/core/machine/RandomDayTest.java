@@ -142,6 +142,7 @@ final class RandomDayTest {
         }
 
         private void addOptions(RoundTerms.Builder terms) {
+            terms.setGraceMillis(drawChance(0.8) ? 3_000 : 0);
             if (drawChance(0.15)) {
                 terms.addZoneLimitsBuilder().setZone("b").setResource(resourceIds.get(4));
             } else if (!terms.hasIntervals() || drawChance(0.4)) {

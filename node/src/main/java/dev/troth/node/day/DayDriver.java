@@ -48,7 +48,7 @@ public final class DayDriver {
     /** The fold verifies so many pledges in less time than one more block would add. */
     private static final int MAX_INLINE_PLEDGE_COUNT = 500;
 
-    /** Each further search has another seed, twice the time and four times the steps. */
+    /** Each further search has another seed and four times the steps. */
     private static final int MAX_SEARCH_COUNT = 3;
 
     // A search has so many steps for each pair of pledges, which keeps a small round's latency in milliseconds.
@@ -56,6 +56,10 @@ public final class DayDriver {
     private static final long MIN_STEPS = 150_000;
 
     private static final long MIN_SEARCH_MILLIS = 50;
+
+    /** The steps end a day's first search within about 6 s of CPU time. This timeout allows for a leader without a free core. */
+    private static final long MAX_DAY_SEARCH_MILLIS = 20_000;
+
     private static final int MAX_SEARCH_WORKER_COUNT = 2;
 
     /** The driver's part of one attempt. */
@@ -276,10 +280,10 @@ public final class DayDriver {
         SolverOptions defaults = SolverOptions.DEFAULT;
         long pledgeCount = task.review().getAttempt().getPledgeCount();
         long steps = Math.clamp(STEPS_PER_PAIR * pledgeCount * pledgeCount, MIN_STEPS, defaults.maxSteps());
-        long timeoutMillis = Math.clamp(
-                (task.cutoffMillis() - blockMillis) / 2,
-                MIN_SEARCH_MILLIS,
-                defaults.timeout().toMillis() << searchIndex);
+        long maxMillis = task.review().getAttempt().getTerms().hasIntervals()
+                ? MAX_DAY_SEARCH_MILLIS
+                : defaults.timeout().toMillis() << searchIndex;
+        long timeoutMillis = Math.clamp((task.cutoffMillis() - blockMillis) / 2, MIN_SEARCH_MILLIS, maxMillis);
         return new SolverOptions(
                 steps << (2 * searchIndex),
                 Duration.ofMillis(timeoutMillis),
