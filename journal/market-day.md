@@ -134,4 +134,3 @@ The checker has its own model of a day (`DayModel`), and `RandomDayTest` runs it
 - The search is a heuristic. It returns nothing for one small `INDIVISIBLE` day (seed 2,058, `DaySolverKnownIssueTest`), for which SCIP found a selection in 60 s, 66% above the bound. Four seeds and four times the steps did not help.
 - The baseline can miss a valid selection, and mostly does where blocks must meet a narrow range.
 - Validation refuses shared pledges, a standby pledge with a condition, and a `cap_kw`. Standby restores an interval's target, but no higher threshold of a condition.
-- The home counts an acknowledgement as late by the end of the round's window, not of the pledge's.

@@ -20,6 +20,7 @@ import dev.troth.proto.PledgeTerms;
 import dev.troth.proto.RoundDecided;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundStatus;
+import dev.troth.proto.Window;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -240,9 +241,14 @@ final class DayModel {
         return costs;
     }
 
+    Window getWindow(HomePledge pledge) {
+        return intervals.getWindow(
+                round.getSolver().offers.get(pledge.number - 1).getTerms());
+    }
+
     private void checkDispositions(Predicate<HomePledge> isValidIfActive) {
         for (HomePledge pledge : round.pledges) {
-            boolean isValid = pledge.withdrawn || pledge.leftOut
+            boolean isValid = (pledge.withdrawn || pledge.leftOut)
                     ? pledge.disposition
                             == (pledge.withdrawn ? Disposition.DISPOSITION_WITHDRAWN : Disposition.DISPOSITION_DECLINED)
                     : isValidIfActive.test(pledge);

@@ -65,7 +65,7 @@ final class DayOracle {
         for (ZoneLimit limit : intervals.terms().getZoneLimitsList()) {
             long[] excessKw = new long[intervals.getCount()];
             called.stream().forEach(index -> {
-                long sign = (isInZone(index, limit) ? 1 : 0)
+                long sign = (isInZone(index, limit) ? 1L : 0)
                         - (getTerms(index).getResource().equals(limit.getResource()) ? 1 : 0);
                 intervals.streamIntervals(getTerms(index)).forEach(t -> excessKw[t] += sign * kw[index]);
             });

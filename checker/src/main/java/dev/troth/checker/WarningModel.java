@@ -7,6 +7,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.Warning;
+import dev.troth.proto.Window;
 import dev.troth.protocol.json.Json;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -94,7 +95,8 @@ final class WarningModel {
     void apply(RoundEvent event, long timeMillis) {
         HomePledge reported = round.findPledge(event.getEffectReported().getNumber());
         if (reported != null && event.getEffectReported().getResponse() == EFFECT_RESPONSE_ACKNOWLEDGED) {
-            reported.acknowledged |= timeMillis < round.terms.getWindow().getEndMillis();
+            Window window = round.day == null ? round.getWindow() : round.day.getWindow(reported);
+            reported.acknowledged |= timeMillis < window.getEndMillis();
         }
         if (round.blockVersion.includesVersion5() && (event.hasDecided() || event.hasNoticeSent())) {
             announcedKw = event.hasDecided()

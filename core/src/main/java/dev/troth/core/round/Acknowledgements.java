@@ -50,13 +50,12 @@ final class Acknowledgements {
     static void applyNumbers(RoundActor round, int[] numbers, long timeMillis) {
         AcceptedPledges pledges = round.getPledges();
         Assurance assurance = Objects.requireNonNull(round.findAssurance());
-        boolean isLate = timeMillis >= round.getTerms().getWindow().getEndMillis();
         int count = Mutation.ONLY_FIRST_ACKNOWLEDGEMENT_APPLIED.isActive() ? 1 : numbers.length;
         for (int position = 0; position < count; position++) {
             int index = numbers[position] - 1;
             AcceptedPledgeState state = pledges.getState(index);
             if (state.getEffectResponse() == EFFECT_RESPONSE_UNSPECIFIED) {
-                assurance.recordReport(index, isLate);
+                assurance.recordReport(index, timeMillis >= round.getEffectEndMillis(index));
                 pledges.setState(
                         index,
                         state.equals(AcceptedPledgeState.getDefaultInstance())

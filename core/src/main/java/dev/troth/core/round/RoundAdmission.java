@@ -22,6 +22,7 @@ import dev.troth.proto.Offer;
 import dev.troth.proto.RoundEvent;
 import dev.troth.proto.RoundTerms;
 import dev.troth.proto.StreamMessage;
+import dev.troth.protocol.Identifiers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -82,6 +83,14 @@ public final class RoundAdmission {
             if (Collections.binarySearch(organizationIds, memberId) < 0) {
                 return Refusals.refuse(
                         ERROR_CODE_INVALID_ARGUMENT, "audience names the unknown organization " + memberId);
+            }
+        }
+        for (int index = 0; index < terms.getZoneLimitsCount(); index++) {
+            String lineId = terms.getZoneLimits(index).getResource();
+            if (!lineId.isEmpty() && audience.findIndex(Identifiers.getOrganizationId(lineId)) == Audience.ABSENT) {
+                return Refusals.refuse(
+                        ERROR_CODE_INVALID_ARGUMENT,
+                        "zone_limits[" + index + "].resource=" + lineId + " must belong to a member of the audience");
             }
         }
         String newerField = RoundOptions.findNewerField(terms, rules);

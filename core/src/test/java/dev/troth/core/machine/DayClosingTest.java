@@ -23,6 +23,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.troth.core.home.day.DayTask;
+import dev.troth.core.view.CommandResult;
 import dev.troth.proto.Command;
 import dev.troth.proto.Condition;
 import dev.troth.proto.DayProposal;
@@ -224,6 +225,16 @@ final class DayClosingTest extends DayScenario {
         assertThat(getRound(ROUND).getPledgesList())
                 .extracting(pledge -> pledge.getDisposition())
                 .containsExactly(DISPOSITION_DECLINED, DISPOSITION_COMMITTED, DISPOSITION_DECLINED);
+    }
+
+    @Test
+    void refusesALineOutsideTheAudience() {
+        RoundTerms.Builder terms = createDayTerms(100, 100).addAudience("east");
+        terms.addZoneLimitsBuilder().setZone("line-7").setResource("west:line");
+
+        CommandResult result = federation.execute("home", OPERATOR, Requests.createOpen(ROUND, terms));
+
+        assertThat(getRefusal(result).getMessage()).startsWith("zone_limits[0].resource=west:line must belong");
     }
 
     @Test

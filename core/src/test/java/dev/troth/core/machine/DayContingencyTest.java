@@ -111,6 +111,18 @@ final class DayContingencyTest extends DayScenario {
     }
 
     @Test
+    void doesNotCountAnAcknowledgementAfterThePledgesWindow() {
+        offerPlants(createDayTerms(120, 120));
+        decideDay(100, 20, 100, 20);
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "east:plant-1", "east:plant-2", "west:pump-2");
+        federation.runUntil(getMillis(2));
+
+        respond(EFFECT_RESPONSE_ACKNOWLEDGED, "west:pump-1");
+
+        assertThat(getRound(ROUND).getIntervalAssuredKwList()).containsExactly(100L, 120L);
+    }
+
+    @Test
     void callsStandbyForTheShortIntervalWithinItsZoneLimit() {
         putResource("north:cheap", createResourceTerms(100).setZone("line-7"));
         putResources(100, "north:dear");
