@@ -38,6 +38,7 @@ Read these first, in this order:
 - [cap-selection](cap-selection.md): the cap rule removes pledges from the most expensive down, so the set stays feasible at every step.
 - [condition-solver](condition-solver.md): counters and gates compute the greatest fixed point of the conditions, and each node changes at most once.
 - [market-day](market-day.md): a solver outside the fold clears 96 intervals, and the fold verifies its selection and lower bound.
+- [market-day-interfaces](market-day-interfaces.md): sheets in local time, stateless schedules, the audit of a biased home, and a day beside 96 rounds on real processes.
 - [standby](standby.md): standby is a hold, and a call after a decline is a second resolution of the round.
 
 ### Resources and escrow

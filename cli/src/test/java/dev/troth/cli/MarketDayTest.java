@@ -219,7 +219,7 @@ class MarketDayTest {
     }
 
     @Test
-    void openAdrAdapterDispatchesThePledgesOwnWindow(@TempDir Path stateDirectory) {
+    void openAdrAdapterDispatchesThePledgesOwnWindow(@TempDir Path stateDirectory) throws IOException {
         assertThat(listEffectWindows("org-01:blocks", "org-02:factory")).hasSize(1);
         var session =
                 new VenSession(owner, "org-02:factory", new SignalFormat("shed", "positive", Set.of()), stateDirectory);
@@ -228,6 +228,18 @@ class MarketDayTest {
                 .satisfies(event -> assertThat(event.effects())
                         .extracting(effect -> effect.start() + "/" + effect.end())
                         .containsExactly(deliveryDate + "T00:00:00Z/" + deliveryDate + "T01:00:00Z"));
+
+        var battery = new VenSession(
+                owner,
+                "org-02:store",
+                new SignalFormat("shed", "positive", Set.of()),
+                Files.createDirectory(stateDirectory.resolve("store")));
+        assertThat(battery.distributeEvents().stream()
+                        .flatMap(event -> event.effects().stream())
+                        .map(effect -> effect.start() + "/" + effect.end()))
+                .containsExactlyInAnyOrder(
+                        deliveryDate + "T06:00:00Z/" + deliveryDate + "T07:00:00Z",
+                        deliveryDate + "T07:00:00Z/" + deliveryDate + "T08:00:00Z");
     }
 
     @Test
