@@ -28,7 +28,7 @@ public final class EarlyGrants {
     }
 
     public static Wait beginWait(ClosingRound round, HomeContext home, PeerProbes probes) {
-        if (home.nowMillis() < round.getPlanningMillis()) {
+        if (!EarlyRequests.isPlanning(round, home)) {
             return new Wait(round.getPlanningMillis());
         }
         long untilMillis = TimerQueue.NEVER;

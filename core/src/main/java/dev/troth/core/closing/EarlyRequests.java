@@ -10,6 +10,9 @@ import java.util.function.ToIntFunction;
 public final class EarlyRequests {
     public static final int MAX_LEAD_MILLIS = 1_000;
 
+    /** Of a round with pooled grants whose pledges meet its target, so that its home has no backlog at the deadline. */
+    public static final int LARGE_DEADLINE_LEAD_MILLIS = 3_000;
+
     /** A probe costs about as much as a pledge, so a round may not probe a large federation on the chance of one. */
     private static final int MAX_PROBED_AUDIENCE_SIZE = 16;
 
@@ -57,6 +60,12 @@ public final class EarlyRequests {
     /** Leads are read only from this time on, because a round can stay open for hours. */
     public static long getPlanningMillis(ClosingRound round) {
         return round.getDeadlineMillis() - MAX_LEAD_MILLIS;
+    }
+
+    /** Returns whether the planning time has come, or the longer lead of a large deadline. */
+    static boolean isPlanning(ClosingRound round, HomeContext home) {
+        return home.nowMillis() >= round.getPlanningMillis()
+                || home.nowMillis() >= getRequestMillis(round, round.getHomeIndex(), home.leads());
     }
 
     /** The home's own votes arrive within the deadline's block. */

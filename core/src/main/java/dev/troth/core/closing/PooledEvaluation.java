@@ -54,7 +54,7 @@ final class PooledEvaluation {
 
     /** Requests what the round would select now, from the lead of its most distant owner of a shared pledge on. */
     static void requestEarly(ClosingRound round, HomeContext home) {
-        if (home.nowMillis() < round.getPlanningMillis()
+        if (!EarlyRequests.isPlanning(round, home)
                 || round.getPledges().getShared().isEmpty()
                 || !(round.getClosingState().hasEvents() || isLeadReached(round, home))) {
             return;

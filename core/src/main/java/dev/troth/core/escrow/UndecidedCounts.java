@@ -12,6 +12,9 @@ public final class UndecidedCounts {
     /** Rounds that are undecided for longer after a common deadline wait for a slow peer, and not for a processor. */
     public static final long MAX_CLOSING_MILLIS = 6_000;
 
+    /** A deadline is large from this multiple of {@code minCommonCount} on. */
+    private static final int LARGE_FACTOR = 16;
+
     private static final class Counter {
         int roundCount;
     }
@@ -43,6 +46,12 @@ public final class UndecidedCounts {
     /** Returns whether so many undecided rounds have this deadline that closing them takes several blocks. */
     public boolean isCommonDeadline(long deadlineMillis) {
         return commonDeadlines.contains(deadlineMillis);
+    }
+
+    /** Returns whether so many undecided rounds have this deadline that their early requests could take all of a second. */
+    public boolean isLargeDeadline(long deadlineMillis) {
+        return isCommonDeadline(deadlineMillis)
+                && getCounter(deadlineMillis).roundCount >= (long) LARGE_FACTOR * minCommonCount;
     }
 
     /** Returns the first common deadline from {@code minMillis} to {@code maxMillis}. */

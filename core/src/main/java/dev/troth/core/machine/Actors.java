@@ -70,7 +70,8 @@ final class Actors {
                 Limits.MAX_ROUND_BYTES_PER_HOME,
                 Limits.MAX_OFFER_BYTES_PER_HOME,
                 machineRow,
-                participations.getUndecidedCounts()::isCommonDeadline);
+                participations.getUndecidedCounts()::isCommonDeadline,
+                participations.getUndecidedCounts()::isLargeDeadline);
         registry = new RegistryHost(organizationId, store, log, streams, organization, new ResourceUsage(resources));
         forwarding = new OutcomeForwarding(organizationId, log, streams, participations);
         summaries = new PostponedSummaries(limits.maxImmediateAppliedCount());

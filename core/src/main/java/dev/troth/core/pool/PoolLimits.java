@@ -50,30 +50,6 @@ public final class PoolLimits {
         return limit.getPowerCount() == 0 && limit.getEnergyCount() == 0;
     }
 
-    /** Returns the largest constant kW in {@code window}, from 0 to {@code maxKw}, that fits beside {@code used}. */
-    public static long getFreeKw(PoolLimit limit, Profile used, Window window, long maxKw) {
-        long freeKw = maxKw;
-        for (int index = findFirstPower(limit, window.getStartMillis()); index < limit.getPowerCount(); index++) {
-            PowerLimit power = limit.getPower(index);
-            if (power.getStartMillis() >= window.getEndMillis()) {
-                break;
-            }
-            long usedKw = used.getMaxKw(
-                    Math.max(power.getStartMillis(), window.getStartMillis()),
-                    Math.min(power.getEndMillis(), window.getEndMillis()));
-            freeKw = Math.min(freeKw, power.getKw() - usedKw);
-        }
-        for (int index = 0; index < limit.getEnergyCount(); index++) {
-            EnergyLimit period = limit.getEnergy(index);
-            long overlapMillis = Math.min(period.getEndMillis(), window.getEndMillis())
-                    - Math.max(period.getStartMillis(), window.getStartMillis());
-            if (overlapMillis > 0) {
-                freeKw = Math.min(freeKw, (period.getKwMillis() - integrate(used, period)) / overlapMillis);
-            }
-        }
-        return Math.max(0, freeKw);
-    }
-
     /** Returns {@code window}, extended by the budget periods of {@code limit} that it overlaps. */
     public static Window getConflictSpan(PoolLimit limit, Window window) {
         long startMillis = window.getStartMillis();
@@ -114,20 +90,5 @@ public final class PoolLimits {
 
     private static boolean isValidBound(long startMillis, long endMillis, long amount) {
         return startMillis >= 0 && startMillis < endMillis && endMillis <= Limits.MAX_TIME_MILLIS && amount >= 0;
-    }
-
-    /** Returns the index of the first interval that ends after {@code timeMillis}. */
-    private static int findFirstPower(PoolLimit limit, long timeMillis) {
-        int low = 0;
-        int high = limit.getPowerCount();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (limit.getPower(middle).getEndMillis() <= timeMillis) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 }

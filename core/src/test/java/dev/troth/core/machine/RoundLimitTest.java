@@ -199,6 +199,7 @@ class RoundLimitTest {
                 maxRoundBytes,
                 Long.MAX_VALUE,
                 MachineRow.getDefaultInstance(),
+                _ -> false,
                 _ -> false);
     }
 

@@ -57,7 +57,7 @@ class ProfileTest {
 
             var limit = PoolLimits.createLimit(toProfile(power), List.of(), toProfile(ceiling));
 
-            assertThat(PoolLimits.getFreeKw(limit, Profile.ZERO, Profile.createWindow(start, end), 99))
+            assertThat(PackedLimit.of(limit).getFreeKw(Profile.ZERO, Profile.createWindow(start, end), 99))
                     .isEqualTo(IntStream.range(start, end)
                             .mapToLong(index -> power[index] < ceiling[index] ? power[index] : 99)
                             .min()

@@ -115,6 +115,7 @@ class OfferBudgetTest {
                 Long.MAX_VALUE,
                 MAX_BYTES,
                 MachineRow.getDefaultInstance(),
+                _ -> false,
                 _ -> false);
     }
 

@@ -2,6 +2,7 @@ package dev.troth.core.home.grant;
 
 import dev.troth.core.actor.Holders;
 import dev.troth.core.actor.InvalidMessageException;
+import dev.troth.core.pool.PackedLimit;
 import dev.troth.core.pool.PoolLimits;
 import dev.troth.core.pool.Profile;
 import dev.troth.ledger.InvariantViolation;
@@ -18,7 +19,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +44,8 @@ final class HomePool {
     private final List<Commitment> commitments = new ArrayList<>(0);
 
     private PoolReport report = PoolReport.getDefaultInstance();
+    private PackedLimit available = PackedLimit.UNLIMITED;
+    private PackedLimit attainable = PackedLimit.UNLIMITED;
     private boolean isUnlimited = true;
     private Profile granted = Profile.ZERO;
     private Profile released = Profile.ZERO;
@@ -226,11 +228,11 @@ final class HomePool {
 
     /** Returns the homes whose undecided rounds have what {@code share} lacks. */
     List<String> listHolderIds(PoolShare share) {
-        long freeKw = PoolLimits.getFreeKw(report.getAvailable(), committed, share.getWindow(), share.totalKw);
+        long freeKw = available.getFreeKw(committed, share.getWindow(), share.totalKw);
         if (share.getAvailableKw() >= freeKw) {
             return report.getHolderIdsList();
         }
-        SortedSet<String> homeIds = new TreeSet<>(Set.of(owner.pools.homeId));
+        Set<String> homeIds = new TreeSet<>(List.of(owner.pools.homeId));
         report.getHolderIdsList().stream().limit(Holders.MAX_NAMED_ROUNDS - 1).forEach(homeIds::add);
         return List.copyOf(homeIds);
     }
@@ -277,16 +279,15 @@ final class HomePool {
             Window window = share.getWindow();
             long attainableKw = share.totalKw;
             long availableKw = share.totalKw;
-            long grantedKw = Math.min(share.demandKw, held.isZero() ? 0 : Long.MAX_VALUE);
+            long grantedKw = held.isZero() ? 0 : share.demandKw;
             boolean isContested = share.demandKw > 0 && !report.getFinal();
             if (!isUnlimited) {
                 if (isClosed) {
-                    attainableKw = PoolLimits.getFreeKw(report.getAttainable(), committed, window, attainableKw);
+                    attainableKw = attainable.getFreeKw(committed, window, attainableKw);
                 }
-                availableKw = PoolLimits.getFreeKw(report.getAvailable(), selected, window, attainableKw);
+                availableKw = available.getFreeKw(selected, window, attainableKw);
                 if (share.demandKw > 0) {
-                    isContested |=
-                            PoolLimits.getFreeKw(report.getAvailable(), pledged, window, attainableKw) < share.demandKw;
+                    isContested |= available.getFreeKw(pledged, window, attainableKw) < share.demandKw;
                     selected = Mutation.POOL_SHARED_BY_ALL_ROUNDS.isActive()
                             ? selected
                             : selected.add(Profile.of(window, share.demandKw));
@@ -311,6 +312,8 @@ final class HomePool {
 
     private void setReport(PoolReport newReport) {
         report = newReport;
+        available = PackedLimit.of(report.getAvailable());
+        attainable = PackedLimit.of(report.getAttainable());
         isUnlimited = PoolLimits.isUnlimited(report.getAvailable()) && PoolLimits.isUnlimited(report.getAttainable());
         granted = Profile.fromProto(report.getGranted());
         held = granted.subtract(released).subtract(committed);

@@ -63,7 +63,7 @@ public final class ResourcePools {
         return pool.getOccupied();
     }
 
-    /** @param roundId that of the event, if it has one */
+    /** Takes the {@code roundId} of the event, which is empty if it has none. */
     public Change applyEvent(PoolChanged event, String roundId) {
         Pool pool = pools.computeIfAbsent(PoolKey.of(event), Pool::new);
         Profile previous = pool.getOccupied();
