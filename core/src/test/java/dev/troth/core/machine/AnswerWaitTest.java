@@ -194,6 +194,17 @@ class AnswerWaitTest extends Scenario {
     }
 
     @Test
+    void probesEveryOwnerIfTheHomeMissedItsLastProbe() {
+        federation.runUntil(DEADLINE - 500);
+        federation.pause("home", DEADLINE + 300);
+
+        federation.runUntil(DEADLINE + 360);
+
+        assertThat(getRound("home:r").getDecidedAtMillis()).isEqualTo(DEADLINE + 360);
+        assertThat(hasDeferredEffect()).isFalse();
+    }
+
+    @Test
     void leavesThreeQuartersOfTheTimeUntilDecideBy() {
         openRound("home:short", createRoundTerms(10).setDecideByMillis(DEADLINE + 400));
         submitAccepted("home:short", "q", createFirm("c:plant", 10));
