@@ -11,6 +11,7 @@ import static dev.troth.core.machine.Requests.createRetire;
 import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createSubmit;
 import static dev.troth.proto.EffectResponse.EFFECT_RESPONSE_DECLINED;
+import static dev.troth.proto.RoundStatus.ROUND_STATUS_ABORTED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -74,6 +75,17 @@ class PostponedSummaryTest extends Scenario {
                 .isLessThan(applied.getHeight());
         federation.runFor(5_000);
         Promises.checkAll(federation);
+    }
+
+    @Test
+    void appliesALaterSummaryOfTheHomeWithTheBurst() {
+        openRound("home:later", createRoundTerms(1).setDeadlineMillis(DEADLINE + 600));
+        federation.runUntil(DEADLINE + 900);
+        assertThat(getRound("west", "home:later").getStatus()).isEqualTo(ROUND_STATUS_OPEN);
+
+        federation.runUntil(DEADLINE + 1_200);
+
+        assertThat(getRound("west", "home:later").getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
     }
 
     @Test

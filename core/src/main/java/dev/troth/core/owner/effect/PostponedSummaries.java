@@ -5,7 +5,9 @@ import dev.troth.core.actor.ScannedOutcome;
 import dev.troth.core.actor.TimerQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -32,6 +34,7 @@ public final class PostponedSummaries {
 
     private final int maxImmediateCount;
     private final Deque<Burst> bursts = new ArrayDeque<>();
+    private final Map<String, Integer> burstCountByHome = new HashMap<>();
     private long summaryCount;
 
     /** @param maxImmediateCount of the consecutive summaries that are no burst */
@@ -42,12 +45,14 @@ public final class PostponedSummaries {
     /** In each method, {@code applier} gets a summary, and the height of the block that delivered it. */
     public void addSummaries(
             BystanderSummaries summaries, long height, long nowMillis, ObjLongConsumer<ScannedOutcome> applier) {
-        Burst burst = new Burst(summaries, height, nowMillis + DELAY_MILLIS);
         summaryCount += summaries.indexes().size();
         if (summaries.indexes().size() > maxImmediateCount) {
-            bursts.addLast(burst);
+            addBurst(new Burst(summaries, height, nowMillis + DELAY_MILLIS));
+        } else if (burstCountByHome.containsKey(summaries.sender())) {
+            // It keeps the home's order. With a later time, a steady load would keep the queue from emptying.
+            addBurst(new Burst(summaries, height, bursts.getLast().dueMillis));
         } else {
-            applyBurst(burst, Long.MAX_VALUE, applier);
+            applyBurst(new Burst(summaries, height, nowMillis), Long.MAX_VALUE, applier);
         }
     }
 
@@ -71,6 +76,8 @@ public final class PostponedSummaries {
             remainingCount -= applyBurst(burst, remainingCount, applier);
             if (burst.appliedCount == burst.summaries.indexes().size()) {
                 bursts.removeFirst();
+                burstCountByHome.computeIfPresent(
+                        burst.summaries.sender(), (_, count) -> count == 1 ? null : count - 1);
             }
         }
     }
@@ -80,11 +87,19 @@ public final class PostponedSummaries {
     }
 
     public void applyAllOfHome(String homeId, ObjLongConsumer<ScannedOutcome> applier) {
+        if (burstCountByHome.remove(homeId) == null) {
+            return;
+        }
         List<Burst> ofHome = bursts.stream()
                 .filter(burst -> burst.summaries.sender().equals(homeId))
                 .toList();
         bursts.removeIf(burst -> burst.summaries.sender().equals(homeId));
         ofHome.forEach(burst -> applyBurst(burst, Long.MAX_VALUE, applier));
+    }
+
+    private void addBurst(Burst burst) {
+        bursts.addLast(burst);
+        burstCountByHome.merge(burst.summaries.sender(), 1, Integer::sum);
     }
 
     /** Returns the number of summaries that it applied. */
