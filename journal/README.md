@@ -55,8 +55,10 @@ Read these first, in this order:
 
 ### Effects and notices
 
+- [acknowledgement-batches](acknowledgement-batches.md): an owner reports a round's acknowledgements of one block in one message. That halves a gate's messages, and saves little CPU time.
 - [declines-and-notices](declines-and-notices.md): a decline before the decision omits the pledge. After it, the outcome stands and dependents get notices.
 - [last-message-can-be-lost](last-message-can-be-lost.md): no protocol can make a disconnected plant act with the others. Has the proof, and what Troth does instead.
+- [late-acknowledgements](late-acknowledgements.md): late acknowledgements made a home create more work for itself, so it reassesses their rounds at a bounded rate.
 - [silent-participants](silent-participants.md): what counts as assured, and when dependents are warned of a silent plant or home.
 - [stand-down](stand-down.md): a stand-down is sent at once, and each owner declines its effects at the stated time.
 
@@ -78,6 +80,7 @@ Read these first, in this order:
 - [certified-formats](certified-formats.md): the Merkle trees and certificates of blocks, and their hashing cost for each pledge.
 - [history-storage](history-storage.md): sealed archive segments move to two independent stores, and old rounds stay exportable.
 - [name-index](name-index.md): pledge names are stored in packs under a hash index, in place of one RocksDB row each.
+- [pledge-state-pages](pledge-state-pages.md): a home stores its pledges' states apart from their offers, which a checkpoint then writes once. Has the profile of a gate's checkpoint.
 - [raft-log-store](raft-log-store.md): Raft entries are handles whose data is evicted from the heap, and a snapshot keeps unarchived blocks.
 - [state-digest](state-digest.md): a multiset hash (LtHash16) of logical entries lets a copy of the state be verified without a replay.
 - [state-store](state-store.md): the RocksDB tuning, with the failed attempts at table ingestion and longer checkpoint intervals.

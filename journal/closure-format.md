@@ -88,7 +88,7 @@ No method has over 5%, so tuning is exhausted. After the effects, checkpoint row
 
 **Late acknowledgements cost ten times the closing.** With 3,000 market rounds whose acknowledgements began after 16 s, and so after the 15 s for silence, the fold took 1,500 ms against 180 at the deadline.
 Each round searches for a call and updates its warning 100 ms after each acknowledgement. A home that is 15 s behind thus creates more work for itself, which may explain a closing of over a minute with 50,000 market rounds.
-It is not fixed. That delay should grow with the number of due rounds, which changes a rule.
+That delay now [grows with the number of due rounds](late-acknowledgements.md).
 
 ## Faults on real processes
 

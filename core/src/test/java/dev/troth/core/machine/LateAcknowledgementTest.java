@@ -119,6 +119,7 @@ class LateAcknowledgementTest extends Scenario {
                         ? List.of(-event.getEffectReported().getNumber())
                         : event.getEffectsAcknowledged().getNumbersList())
                 .containsExactly(List.of(1), List.of(-1), List.of(3, 2));
+        assertThat(getRound("home:r0").getAssuredKw()).isEqualTo(20);
     }
 
     private void decideRounds(int roundCount, Function<String, Command> createStandby) {
