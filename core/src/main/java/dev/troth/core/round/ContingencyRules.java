@@ -42,6 +42,9 @@ final class ContingencyRules {
     /** A call that would exclude a better one of an overdue owner waits until this long before the window starts. */
     private static final long PARTIAL_CALL_LEAD_MILLIS = 600_000;
 
+    /** A search's compilation and fixed points take as long as this many of its steps (journal/late-acknowledgements.md). */
+    private static final long SEARCH_SETUP_STEPS = 32_000;
+
     private final RoundActor round;
     private final RoundTerms terms;
     private final Contingency state;
@@ -514,7 +517,11 @@ final class ContingencyRules {
             calledKw = selection.selectCall(order);
             displaced = selection.getDisplaced();
             isSearchLimited |= selection.isLimited();
-            home.searchSteps().accept(selection.getStepCount());
+            // Every round of a common deadline can fall silent at once. A decline's notice must not wait for more
+            // blocks.
+            boolean isCharged = round.getRules().has(Feature.BATCHED_ACKNOWLEDGEMENTS)
+                    && !round.getSettlement().isNoticeDue();
+            home.searchSteps().accept(selection.getStepCount() + (isCharged ? SEARCH_SETUP_STEPS : 0));
         } else {
             calledKw = standby.selectCall(committed, live, expected, order, silentOwnerPledges, terms);
         }
