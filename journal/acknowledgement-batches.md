@@ -3,7 +3,7 @@
 **Problem.** After a common deadline, acknowledgements cost about as much as the closing, and they begin while other homes are still closing. Each was a call, a command, an event of its resource,
 an urgent message and an event of its round. The estimated floor was a twentieth of that cost.
 
-**Result.** A gate sends half of the messages, and they are no longer urgent. @RESULT@ The floor is far away.
+**Result.** A gate sends half of the messages, and they are no longer urgent. Its CPU time has not measurably changed, so the floor is as far away as before.
 
 ## Changes
 
@@ -12,9 +12,9 @@ an urgent message and an event of its round. The estimated floor was a twentieth
 | The benchmark's driver uses the batch call. `--single-acknowledgements` keeps the calls that 0.5.0 has | None | Not timed. The driver had been only 15 to 21% idle |
 | An owner sends one `effects_acknowledged` for each round and block, and the home logs one event for it | 6 | In the gate below: 21,227 to 10,569 messages, 62,915 to 49,106 events, and 117 to 99 MB allocated by the fold. Its time is within the noise. A fleet's 1,000 messages become one |
 | That message is not urgent, unless the round has `acknowledge_within` or starts within 30 s | 6 | Not timed. With 60 organizations it may wait 500 ms, so it starts no block at a home that is closing |
-| The home reads it in place, and prefetches its round | None | @SCAN@ |
+| The home reads it in place, and prefetches its round | None | 204 to 178 MB allocated by all stages. The time is within the noise |
 | A command looks its pledge's name up once, and not four times | None | Not timed by itself |
-| A block's lookups read each pack of names once | None | @FLEET@ |
+| A block's lookups read each pack of names once | None | Those reads were 12% of the replicas' samples for 100,000 acknowledgements of one agent |
 
 The gate is that of `tools/executor-benchmark -Dorganizations=60 -Dgrid=true -Drate=556 -Dblock-millis=20 -Daligned-rounds=12500 -Dgate=market`, from 2.9 to 6 s after the deadline, at the busiest organization.
 It acknowledges 18,700 effects as an owner, and receives 42,000 as a home. The machine's load average was 50 to 150 on 32 cores, so equal runs differ by up to 40%. Counts and allocation are exact.
