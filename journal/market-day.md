@@ -118,6 +118,7 @@ Failures and wrong guesses:
 
 - **The ordinary grace of 3 s was too short.** An owner that was cut off for 14 s, or restarted, lost all its bids for a day that began two days later. The gaps were 17% and 48%, not under 1%. A day's default is now 60 s.
 - **So was the solver's timeout of 6 s.** With nine replicas on three cores of an overloaded server, it ended a day of 130,612 pledges at a proven gap of 24.7%. A day's search now has 20 s, and the steps end it earlier on a free core.
+  The same day then had a gap of 0.0225% and cost 3.7% less, but was decided after 24 s, not 12 s. Each figure is one run of `troth bench day`.
 - The simulation's seed 35 found a round that waited forever for an excluded owner that had been retired.
 - An owner first stored a pledge's window and group only if its round had intervals. A resource is rebuilt from its own events, which lack the round's terms, so a field bit now says so.
 
