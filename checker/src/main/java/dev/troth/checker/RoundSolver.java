@@ -148,7 +148,7 @@ final class RoundSolver {
 
     /** Returns whether the called amounts of {@code members} miss the target of an interval of {@code window}. */
     boolean missesTarget(BitSet members, Window window) {
-        return round.day != null && round.terms.hasIntervals()
+        return (round.day != null && round.terms.hasIntervals())
                 ? round.day.intervals.missesTarget(window, round.day.committedKw, listIntervalKw(members))
                 : sumCalledKw(members) < round.terms.getTargetKw();
     }

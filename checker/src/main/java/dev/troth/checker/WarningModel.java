@@ -253,7 +253,7 @@ final class WarningModel {
     /** Takes a first warning, which lists every pledge that is not assured. */
     private boolean affectsOnlyUnreachableOwners(Warning warning) {
         DayModel day = round.day;
-        boolean missesTarget = day != null && round.terms.hasIntervals()
+        boolean missesTarget = (day != null && round.terms.hasIntervals())
                 ? day.intervals.missesTarget(
                         round.terms.getWindow(), day.committedKw, warning.getIntervalAssuredKwList())
                 : warning.getAssuredKw() < round.terms.getTargetKw();
