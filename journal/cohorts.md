@@ -3,7 +3,7 @@
 At a common deadline of 50,000 rounds, the busiest organization spent 54% of its time before the effects as an owner, and a typical one was dominated by summaries of rounds in which it had no pledge.
 Rules version 6 now does for an outcome only what its effects need, and the rest after the deadline's last outcome. [protocol.md](../docs/protocol.md#closures) has the rules.
 
-**The owner's work before the effects fell by a factor of 2 to 3, and by about 9 for one large round. The plan in [closure-format](closure-format.md#next-cohorts) expected 5 to 20.** Most of the work moved, and was not removed.
+**An organization's work before the effects fell by a factor of 1.5 to 1.8, and the owner's block of one large round by about 5. The plan in [closure-format](closure-format.md#next-cohorts) expected 5 to 20.** Most of the work moved, and was not removed.
 
 ## Design
 
@@ -32,25 +32,49 @@ The machine had a load average of 10 to 175 on 32 cores, so CPU times of equal r
 
 | Organization | Build | CPU ms | MB allocated | Events |
 | --- | --- | --- | --- | --- |
-| Busiest | Before | 316 | 143 | 116,223 |
-| | Deferred holds | 245 | 111 | 28,986 |
+| Busiest | Before | 207 to 286 | 144 | 116,223 |
+| | Deferred holds | | 111 | 28,986 |
+| | All | 134 to 194 | 84 | 28,902 |
 | Thirtieth | Before | 79 | 46 | 25,546 |
 | | All | 44 | 14 | 7,487 |
 
-- In a profile of the busiest, the owner's share fell from about 250 to 134 ms with deferred holds. The fold of the following seconds rose from 21.5 to 35.5 µs a round.
+- The busiest's times are of four passes each, with both builds running at once. In a profile of it, the owner's share fell from about 250 to 134 ms with deferred holds. The fold of the following seconds rose from 21.5 to 35.5 µs a round.
 - Of the thirtieth's 44 ms, signatures and hashes take about 13, and its work as a home another 13.
-- One round of a million pledges (`-Dorganizations=2 -Daligned-rounds=1 -Dgate=fleet -Dround-size=1000000 -Drecorded-index=1`) takes the owner 405 ms and 273 MB, in one cold run. Version 5 took about 3.5 s on a real replica. Each hold's end then takes about 1.5 µs.
+- One round of a million pledges (`-Dorganizations=2 -Daligned-rounds=1 -Dgate=fleet -Dround-size=1000000 -Drecorded-index=1`) takes the owner 405 ms and 273 MB, in one cold run. Each hold's end then takes about 1.5 µs.
 - The steady load logs the same events and bytes. Its total was 121 to 124 µs a pledge before and 123 to 129 after, in three alternating runs whose builds also differ by other features.
+
+### One large round on replica processes
+
+`troth bench fleet --max-rules-version V --devices 300000 --committed 20000 --quarter-hours 1 --waiting 5000 --heap 1700m --pledge-memory-gib 1`, without warm-up and with a flight recording.
+Six replicas and the driver shared 4 cores of that machine. There was one run of each, so the times compare the versions only roughly. A second run of version 5, without the recording, took 4,387 ms. A million pledges were not run.
+
+| ms, of two replicas each | Version 5 | Version 6 |
+| --- | --- | --- |
+| The home's [background solver](large-rounds.md), until its deciding block | 465 | 628 |
+| The home's fold | 94, 180 | 102, 107 |
+| The owner's fold, with collections | 2,174, 2,659 | 388, 482 |
+| The owner's feed | 792, 973 | 177, 239 |
+| Deadline to effect, at the driver | 5,732 | 1,848 |
+
+**T11's 500 ms for a million pledges are out of reach of this design.** The home and the owner each make several passes over the pledges, one after the other, on one thread and partly in the interpreter.
+
+### Readers
+
+A cluster of 4 x 3 processes closed 1,200 market rounds at one deadline, and a home's leader was killed. The history checker and `audit cross-check` passed, two bundles were exported, and one organization was indexed.
+The Python SDK of 0.5.0 verified the outcome of a round of 200 pledges, and postponed summaries at a member without a pledge.
 
 ## Wrong assumptions
 
 - **Deferring the holds would gain a factor of 5.** It gained 2. The rest is spread over many cache misses: the round, its page, each pledge's resource number, the monitor and `Applied`.
 - **Work that waits 0.5 to 1.5 s is out of the way.** On 210 real replicas, the slowest home closed for 7 s, and 15% of its fold ended holds meanwhile. Other organizations' postponed work took its cores too.
   Both kinds now wait while a common deadline lacks 256 outcomes, for at most 6 s. The counts derive from the state, so the leader logs no budget. The cost is that one stopped home delays every bystander's view by those 6 s.
+- **A short run of summaries can be applied at once.** It passed its home's waiting burst, which reordered the list of decided rounds. It now waits with that burst.
 - **The API's thread was idle.** It parsed every participation event for the round feed. The fold now hands it `RoundChanges`.
 - **The simulation would cover this.** Its bursts rarely exceed the allowance. `TestFederation.BURST_LIMITS` defers every hold in the random tests of `core`, and `DeferredHoldRecoveryTest` restarts replicas and transfers state in between.
 
 ## Next
 
 - A resource's history, and the check of a proposed change to its terms, are refused as `OVERLOADED` while it has a deferred hold.
-- `Applied` of a round with standby is not postponed, and is the largest part of a market's outcome.
+- A pool's debit ends the round's shared holds on that resource at once. With the debit, that is a fifth of a market's entries.
+- A large round could write its effects into the feed's chunks straight from its pages, in parallel. It now allocates 250 bytes a pledge, which a replica promotes.
+- A market day's outcome takes the general path.
