@@ -62,7 +62,8 @@ final class PooledEvaluation {
         PoolReading limits = new PoolReading(round, home);
         // The pledge that meets the target can come too late for a request after it.
         if (round.getPledges().estimateSolverWork() > MAX_EARLY_SOLVER_WORK
-                || round.getPledgedKw() < round.getTargetKw()) {
+                || round.getPledgedKw() < round.getTargetKw()
+                || Mutation.ALL_PLEDGES_REQUESTED.isActive()) {
             requestKw(round, home, limits.availableKw);
             return;
         }

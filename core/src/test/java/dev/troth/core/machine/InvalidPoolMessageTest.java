@@ -7,6 +7,7 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.troth.core.pool.Profile;
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.Protobufs;
@@ -109,6 +110,23 @@ class InvalidPoolMessageTest extends Scenario {
         assertThat(listEffects("east")).extracting(effect -> effect.getId()).containsExactly("east:a", "east:b");
     }
 
+    /** The home counts the kW of an outcome that the owner has rejected, so its {@code complete} must not free them. */
+    @Test
+    void ownerKeepsTheGrantOfARejectedOutcome() {
+        rewriteMessages(message -> {
+            if (message.hasClosureEntry()) {
+                message.getClosureEntryBuilder().setDispositions(ByteString.copyFrom(new byte[] {-1, -1, -1}));
+            }
+        });
+
+        federation.runUntil(DEADLINE + 1_000);
+
+        assertThat(federation.getOrganization("east").listInvalidMessageReasons())
+                .isNotEmpty();
+        assertThat(listEffects("east")).isEmpty();
+        assertThat(getResource("east:battery").getEscrowList()).anyMatch(interval -> interval.getLockedKw() == 40);
+    }
+
     private void checkOnlyTheSecondRoundFinalizes(String receiverId, String expectedReason) {
         federation.runUntil(DEADLINE + 1_000);
 
@@ -123,7 +141,7 @@ class InvalidPoolMessageTest extends Scenario {
                 .map(bytes -> {
                     StreamMessage.Builder message =
                             Protobufs.parseTrusted(StreamMessage.parser(), bytes, "message").toBuilder();
-                    if (!message.hasPoolRequests() && !message.hasPoolReports()) {
+                    if (!message.hasPoolRequests() && !message.hasPoolReports() && !message.hasClosureEntry()) {
                         return bytes;
                     }
                     rewrite.accept(message);

@@ -61,6 +61,7 @@ enum InputPriority {
             case CONTROL -> BACKGROUND;
             case CLOSURE_ENTRY -> OUTCOME;
             case GRANT_REQUESTS,
+                    POOL_REQUESTS,
                     PROBE,
                     PREPARE,
                     CONFIRM,
@@ -70,7 +71,7 @@ enum InputPriority {
                     NOTICE,
                     STANDBY_CALL,
                     STAND_DOWN -> IMMEDIATE;
-            case GRANT_REPORTS, PROBE_ANSWER, VOTES, CONFIRMED, RECALL -> CLOSING;
+            case GRANT_REPORTS, POOL_REPORTS, PROBE_ANSWER, VOTES, CONFIRMED, RECALL -> CLOSING;
             default -> NORMAL;
         };
     }

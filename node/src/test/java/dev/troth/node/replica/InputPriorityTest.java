@@ -14,6 +14,8 @@ import dev.troth.proto.MessageBatch;
 import dev.troth.proto.Offer;
 import dev.troth.proto.Outcome;
 import dev.troth.proto.OutcomeSummary;
+import dev.troth.proto.PoolReports;
+import dev.troth.proto.PoolRequests;
 import dev.troth.proto.Probe;
 import dev.troth.proto.ProbeAnswer;
 import dev.troth.proto.Slice;
@@ -50,6 +52,10 @@ class InputPriorityTest {
 
     @Test
     void grantsAndProbesPrecedeOffers() {
+        assertThat(classifyMessages(createMessage().setPoolRequests(PoolRequests.getDefaultInstance())))
+                .isEqualTo(IMMEDIATE);
+        assertThat(classifyMessages(createMessage().setPoolReports(PoolReports.getDefaultInstance())))
+                .isEqualTo(CLOSING);
         assertThat(classifyMessages(createMessage().setGrantRequests(GrantRequests.getDefaultInstance())))
                 .isEqualTo(IMMEDIATE);
         assertThat(classifyMessages(createMessage().setProbe(Probe.getDefaultInstance())))

@@ -26,6 +26,8 @@ import java.util.Set;
 /** Closes a market through a {@link FoldFederation}, and compares the outcomes with those of {@link SequentialOracle}. */
 public final class ContentionRun {
     /**
+     * How a market closes.
+     *
      * @param priorityWaitMillis 0 for the default
      * @param pausedIndex the organization that pauses for 12 s, or -1
      * @param pauseOffsetMillis when, relative to the first deadline
@@ -40,12 +42,16 @@ public final class ContentionRun {
             boolean countsCpuTime) {}
 
     /**
+     * One round's decision.
+     *
      * @param delayMillis from the round's deadline until its decision is certified
      * @param resourceIndexes what it has committed
      */
     public record Outcome(Market.Round round, long delayMillis, boolean isExpired, Set<Integer> resourceIndexes) {}
 
     /**
+     * The decisions and their cost.
+     *
      * @param messageCount the most that one organization sent to another from 1 s before the deadline to the last decision
      * @param leadCpuMillis the fold time of the busiest organization in the second before the deadline
      * @param closingCpuMillis the same from the deadline to the last decision
@@ -137,7 +143,7 @@ public final class ContentionRun {
         market.rounds().forEach(round -> roundsById.put(round.getId(), round));
     }
 
-    /** @throws IllegalStateException if a command is refused, a message is invalid, or a round stays undecided */
+    /** Throws {@link IllegalStateException} if a command is refused, a message is invalid, or a round stays undecided. */
     public static Result closeMarket(Market market, Settings settings) {
         return new ContentionRun(market, settings).run();
     }

@@ -31,7 +31,7 @@ import java.util.SplittableRandom;
 /** One state machine for each organization, on a virtual clock. It has no replicas, signatures or checkpoints. */
 final class FoldFederation {
     interface Listener {
-        /** @param certifiedMillis when the block's results leave the organization */
+        /** Takes a block whose results leave the organization at {@code certifiedMillis}. */
         void observeBlock(int organizationIndex, BlockOutput output, long certifiedMillis);
     }
 

@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
  * every pledge, and times in slots of one hour.
  */
 public record Market(int organizationCount, List<Resource> resources, List<Round> rounds) {
-    /** @param energyUnits what all slots together may commit, or 0 for no budget */
+    /** All slots together may commit {@code energyUnits}, which is 0 for no budget. */
     public record Resource(int ownerIndex, int capacityUnits, int energyUnits) {}
 
-    /** @param resourceIndexes one for each pledge, the cheapest first */
+    /** Has one of {@code resourceIndexes} for each pledge, the cheapest first. */
     public record Round(
             int homeIndex,
             String name,

@@ -27,8 +27,8 @@ public enum BlockCause {
             case OUTCOME ->
                 message.getOutcome().getDispositions().getNumbersCount() > 0 ? PARTICIPANT_OUTCOME : BYSTANDER_OUTCOME;
             case CLOSURE_ENTRY -> PARTICIPANT_OUTCOME;
-            case PROBE, GRANT_REQUESTS -> PROBE_OR_GRANT_REQUEST;
-            case PROBE_ANSWER, GRANT_REPORTS -> PROBE_ANSWER_OR_GRANT_REPORT;
+            case PROBE, GRANT_REQUESTS, POOL_REQUESTS -> PROBE_OR_GRANT_REQUEST;
+            case PROBE_ANSWER, GRANT_REPORTS, POOL_REPORTS -> PROBE_ANSWER_OR_GRANT_REPORT;
             case OFFER -> OFFER;
             case PLEDGE_ANSWER -> PLEDGE_ANSWER;
             case APPLIED, EFFECT_REPORT, EFFECTS_ACKNOWLEDGED -> APPLIED_OR_EFFECT_REPORT;

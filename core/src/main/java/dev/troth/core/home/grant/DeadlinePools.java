@@ -10,6 +10,7 @@ import dev.troth.proto.DeadlinePoolsRow;
 import dev.troth.proto.PoolReports;
 import dev.troth.proto.PoolRequests;
 import dev.troth.proto.StreamMessage;
+import dev.troth.proto.Window;
 import dev.troth.protocol.Identifiers;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -39,6 +40,8 @@ final class DeadlinePools {
     private final Map<String, PooledRound> roundsById = new HashMap<>();
     private final List<HomePool> queuedDivisions = new ArrayList<>();
     private final SortedSet<String> refreshedIds = new TreeSet<>();
+    private final Map<Window, Window> windows = new HashMap<>();
+
     private long bindingMillis;
     private long refreshUntilMillis;
 
@@ -83,6 +86,11 @@ final class DeadlinePools {
     void removeRound(PooledRound round) {
         roundsById.remove(round.round.getId());
         markChanged();
+    }
+
+    /** Returns one instance for all equal windows. */
+    Window internWindow(Window window) {
+        return windows.computeIfAbsent(window, _ -> window);
     }
 
     boolean hasRounds() {

@@ -9,6 +9,9 @@ final class PoolShare implements PooledClaim {
     final PooledRound round;
     final HomePool pool;
 
+    /** A division reads it of every share, and would miss the cache twice through the round. */
+    private final Window window;
+
     // As in PooledRoundRow.
     long totalKw;
     long declinedKw;
@@ -24,10 +27,11 @@ final class PoolShare implements PooledClaim {
     PoolShare(PooledRound round, HomePool pool) {
         this.round = round;
         this.pool = pool;
+        window = round.window;
     }
 
     Window getWindow() {
-        return round.window;
+        return window;
     }
 
     /** Returns whether the change can lead to another request or to an event of the round. */

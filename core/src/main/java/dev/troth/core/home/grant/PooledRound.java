@@ -27,7 +27,7 @@ final class PooledRound implements GrantPools.Membership {
     PooledRound(ClosingRound round, DeadlinePools pools) {
         this.round = round;
         this.pools = pools;
-        window = round.getTerms().getWindow();
+        window = pools.internWindow(round.getTerms().getWindow());
         round.getClosingState().joinPools(this);
     }
 
