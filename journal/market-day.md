@@ -135,3 +135,18 @@ The checker has its own model of a day (`DayModel`), and `RandomDayTest` runs it
 - The search is a heuristic. It returns nothing for one small `INDIVISIBLE` day (seed 2,058, `DaySolverKnownIssueTest`), for which SCIP found a selection in 60 s, 66% above the bound. Four seeds and four times the steps did not help.
 - The baseline can miss a valid selection, and mostly does where blocks must meet a narrow range.
 - Validation refuses shared pledges, a standby pledge with a condition, and a `cap_kw`. Standby restores an interval's target, but no higher threshold of a condition.
+
+## Faults on real processes
+
+A script that shares no code with the rules cleared 36 days of 24 hours on 3 organizations of 3 replicas, in network namespaces. A day had 21 resources with groups, conditions, standby and a zone limit, and its batteries
+also pledged to another home's round. Within 2 s of each deadline came one fault: the leader killed, paused or isolated, an owner cut off in one or both directions, a power loss of the home or an owner, an erased follower, or none.
+Then 8 or 12 effects were declined under a second fault.
+
+The script recomputed each interval's total, the zone, the groups, the conditions, the cost, the energy budgets and what remains, and checked the notices and the calls of standby. It found no violation.
+It has no planted errors of its own. In the first 9 days it overbooked its batteries, whose bids were rightly refused.
+
+| Finding | Change |
+| --- | --- |
+| An owner that was cut off for 14 s, or restarted, was excluded after about 11 s. Those 6 days had gaps of 13 to 48% | A day's default `grace` is 60 s. In the last 9 days, no gap exceeded 2.1% |
+| An outage of one interval withdrew all of the resource's bids | It reads each pledge's window |
+| `cross-check` reported missing notices while a call of standby waited for a probe | It knows that a day has a hard limit |
