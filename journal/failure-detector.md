@@ -47,3 +47,26 @@ One handover rule remains, for faults that only the leader knows: if its clock i
 - Every report draws from the simulated network's one random sequence, so tests that passed by chance showed it. `FourReplicaRecoveryTest` reached its scenario with 7 of 20 seeds before this change, and now waits for the promotion.
   A scenario of `SiteRecoveryTest` raced two timeouts of 3 s for its message, and one of `OffloadTest` depended on how many elections filled its last segment. Their assertions are unchanged.
 - The scripted peers of the route tests do not subscribe to notices, like 0.5.0. With that one more frame, two of those tests met a latency outlier or a late cancellation. `PausedReplicaTest` covers the notices.
+
+## An independent test on real processes
+
+Two organizations ran on three cores of a machine with a load average of 80 to 240. A Java and a Python client each sent pledges to the other organization's round, and versioned puts, 50 ms apart.
+Signals and nftables made the faults. The table has the slowest call of any client, which was 40 to 200 ms without a fault. Each number is one run.
+
+| Fault | Slowest call, ms | In 0.5.0 | Elections |
+| --- | --- | --- | --- |
+| The leader is killed | 151 | | 1 |
+| The leader is paused for 3 s | 394 | 476 | 1 |
+| The leader runs 50 ms of every 200 | 182 | | 1 |
+| The leader cannot send to anyone, or receive from anyone | 467, 352 | | 1 each |
+| The leader cannot send to its followers | 917, 450, 227 | 590 | 1 each |
+| The leader cannot receive from its followers | 773, 549, 286 | 709 | 1 each |
+| The leader loses 20% of its packets | 255 | | 0 |
+| Each replica's replies to clients are dropped in turn | 338 | | 0 |
+| 60 busy loops share the cores | 326 | | 0 |
+| All replicas pause together for 600 ms, three times | 685 | | 0 |
+| Each replica pauses at random for 65 s, for a mean of 120 ms about once a second | 573 | | 2 |
+| **A follower pauses for 800 ms, and the leader 2 s later** | **1,844, 1,916** | 1,066, 1,104 (Java: 496, 451) | 1 each |
+
+The last row is a regression. One ended pause of a follower raises the allowed delay to twice its length for 5 s, and Raft's timeout with it. The slow runs of the one-way cuts were not diagnosed.
+None of 33,590 writes was lost or applied twice: each put returned the next version, and each round counted exactly the acknowledged pledges. Delayed links and slow disks were not tested.

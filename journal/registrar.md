@@ -33,6 +33,9 @@ The run admitted a fourth member, rotated two CAs, moved a meter while nftables 
 
 All 716 rounds finalized with the expected kW, and `troth audit cross-check` reported `VALID`. Six pledges missed their deadline while the registrar's three JVMs started on the same cores.
 
+A second run upgraded two of three members from 0.5.0 and adopted a registrar. The third member and the 0.5.0 command kept trading. The run then replaced the governance keys, retired members, ended leases,
+and restarted a member whose federation file preceded a rotation.
+
 `RegistryWorkload` runs in every twelfth seed of the simulation. Eighty seeds passed, and the history checker caught each of seven mutations of the registry and the [leases](meter-leases.md).
 Three of them were first caught only by the workload's own assertions, so the workload now leaves the judgement to the checker.
 
@@ -44,5 +47,5 @@ Three of them were first caught only by the workload's own assertions, so the wo
 ## Limits
 
 - An adoption is permanent. If the registrar is retired, the members continue without a registry.
-- A member below rules version 6 applies no change, and `troth registry status` shows it as behind.
+- A member below rules version 6 applies no change, and `troth registry status` shows it as `not adopted`. It also never applies a new CA, so a rotation stops with both CAs certified.
 - Whoever holds a leaked CA key and the network path can withhold the new record from a client. It cannot forge one, or return a client to an older CA.
