@@ -4,6 +4,7 @@
 an urgent message and an event of its round. The estimated floor was a twentieth of that cost.
 
 **Result.** A gate sends half of the messages, and they are no longer urgent. Its CPU time has not measurably changed, so the floor is as far away as before.
+One agent acknowledges 100,000 effects of one round in 2.6 to 3.4 s, within the target of 5 s.
 
 ## Changes
 
@@ -14,12 +15,21 @@ an urgent message and an event of its round. The estimated floor was a twentieth
 | That message is not urgent, unless the round has `acknowledge_within` or starts within 30 s | 6 | Not timed. With 60 organizations it may wait 500 ms, so it starts no block at a home that is closing |
 | The home reads it in place, and prefetches its round | None | 204 to 178 MB allocated by all stages. The time is within the noise |
 | A command looks its pledge's name up once, and not four times | None | Not timed by itself |
-| A block's lookups read each pack of names once | None | Those reads were 12% of the replicas' samples for 100,000 acknowledgements of one agent |
+| A block's lookups read each pack of names once | None | Those reads were 12% of the replicas' samples for 100,000 acknowledgements of one agent. See [below](#a-fleet) |
 
 The gate is that of `tools/executor-benchmark -Dorganizations=60 -Dgrid=true -Drate=556 -Dblock-millis=20 -Daligned-rounds=12500 -Dgate=market`, from 2.9 to 6 s after the deadline, at the busiest organization.
 It acknowledges 18,700 effects as an owner, and receives 42,000 as a home. The machine's load average was 50 to 150 on 32 cores, so equal runs differ by up to 40%. Counts and allocation are exact.
 
 The message stays one leaf for one round, so a bundle discloses no other. It is valid even if it lists a pledge that has a response already, so one that crossed its timeout cannot discard the others.
+
+## A fleet
+
+`tools/fleet-benchmark`, limited to submitting and acknowledging 100,000 pledges under version 6, with six replicas and the client on 4 cores of a busy machine. Each figure is one run: seconds, and the replicas' CPU seconds.
+
+| Build | gRPC | Python | Java |
+| --- | --- | --- | --- |
+| With one message for a block; load average 50 | 5.6; 18 | | |
+| With all changes, [state pages](pledge-state-pages.md), and those of [cohorts](cohorts.md); load average 170 | 3.4; 12 | 3.4; 10 | 2.6; 7.2 |
 
 ## Not built
 

@@ -55,5 +55,6 @@ The rules were not timed one by one. By their shares of the profiles, in seconds
 
 ## What remains
 
-- **A block of first calls takes 270 ms.** All rounds of a gate fall silent in the same millisecond, and a call's search costs about 300 µs, several times what the round's 50 units of work stand for.
+- **The longest fold still takes 115 to 127 ms.** All rounds of a gate fall silent in the same millisecond, and a call's search costs about 300 µs, several times what the round's 50 units of work stand for.
+  A search that silence causes is now charged 250 more, which lowered it from 270 ms. What fills that block now was not profiled; no budget limits the warnings that a block receives.
 - **A home cannot tell that acknowledgements wait in its own inbox.** If it is 15 s behind, it still calls standby that was not needed.

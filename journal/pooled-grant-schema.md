@@ -88,3 +88,21 @@ It leaves out `available`, `final`, `binding`, the priority wait and the backoff
 - **"Deleting an empty pool rejects an honest outcome."** The search first found a livelock: the counters restart, and requests and reports answer each other forever.
 - **"A declined kW is safe if its slot stays used."** That first form of `CONSUMED_DECLINE` missed its planted bug, because the rival that took the released kW satisfied it.
 - **"All faults fit one configuration."** A rejected outcome, two declines and a cancellation in overlapping windows did not finish in 70 s. The configuration has one decline, and no cancellation.
+
+## Faults on real processes
+
+A test written from outside found no defect. It ran 3 organizations of 3 replicas on 4 busy cores, 40 to 60 ms apart, each replica in a network namespace with an ext4 loop device. Its script is not in the repository.
+Each of its 30 deadlines had 6 to 300 rounds of all three homes, whose shared pledges oversubscribed resources of 100 kW, half of them with an energy budget. The windows overlapped, and a small case's deadlines were up to 1.5 s apart.
+About half of the cases also had firm and divisible pledges, conditions, caps, standby, withdrawals, declines and cancellations.
+
+From 1.1 s before a deadline to 0.35 s after it, one organization was paused, cut off in one or both directions, or lost its power, its leader or a follower's disk. Four cases had no fault.
+
+| Check, over 2,262 rounds and 1,423 effects | Result |
+| --- | --- |
+| Commitments and standby fit each resource, in every hour and in energy | Held. 207 resources were above 85% of a limit |
+| Every member has the same outcome, every acknowledged pledge is in it, and every commitment has its effect or notice | Held. No round expired |
+| `free_kw` afterwards is exactly what the commitments leave, on resources without a decline or standby | Held |
+| In the plain cases, no aborted round would fit into what remained | Held |
+| `troth audit cross-check`, which replays each log, and 3 bundles | Valid |
+
+Not covered: retirements, site recovery, changes of a resource's limits, wrong clocks, and rounds of version 5 on the same resources.
