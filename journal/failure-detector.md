@@ -31,6 +31,63 @@ What differs from the earlier detector:
 One handover rule remains, for faults that only the leader knows: if its clock is wrong or its execution lags by a second, and a follower has been eligible for a further second, it hands over. That also works beside followers of 0.5.0.
 `CongestionDetector`, `DownlinkMonitor` and the rules for syncs, archives and an inherited backlog are gone. The route's own detectors of queues and stalls remain.
 
+## Results
+
+### Simulation
+
+`./troth simulate faults --cells '/leader/3/(stampede|aligned)'`, seed 1, one run each. Before is about 8fc2b966, and after is d6f115ab, so other changes lie between them. Without a fault the slowest reply takes 103 to 117 ms.
+
+| The leader's fault: slowest reply or effect, ms | Stampede before | After | Common deadline before | After |
+| --- | --- | --- | --- | --- |
+| Kill | 190 | 160 | 228 | 192 |
+| Pause | 607 | 350 | 633 | 349 |
+| Power loss | 604 | 342 | 588 | 313 |
+| All links cut | 624 | 356 | 597 | 321 |
+| Nothing inbound | 922 | **496** | 1,004 | **443** |
+| Nothing outbound to its group | 901 | 358 | 915 | 353 |
+| Cut from the peers | 705 | 342 | 592 | 307 |
+| All links delayed | 981 | 387 | 983 | 361 |
+| All links lossy | 620 | **410** | 570 | 376 |
+| All links narrow | 1,785 | 400 | 1,192 | 397 |
+| Narrow links to its group | 1,832 | **412** | 2,925 | 390 |
+| Narrow links to the peers, with the last fix below | 520 | **562** | 734 | **566** |
+| Slow disk | 845 | **523** | 492 | **509** |
+| Starved CPU | 1,264 | **598** | 334 | 383 |
+| Cells within all limits, of 35 | 13 | 26 | 13 | 29 |
+| Cells with a late pledge | 5 | 0 | 4 | 0 |
+
+For a source in a stampede, 14 of 35 cells were within the limits before (seed 1), and 26 after (seed 2; with seed 1 no follower was a source). Its worst cell fell from 770 to 544 ms, and none had an election.
+That is 105 of the matrix's 630 cells, at about 20 s of CPU time each. Groups of five, plain followers and steady traffic were not measured.
+
+### Real processes
+
+c89e6d08 and d6f115ab alternated on an idle machine of 32 vCPUs, each with its own SDK: 4 organizations of 3 on loopback, 5,560 pledges/s, no warm-up, and the history checker passing. Two leaders were paused for 2 s in each run.
+
+```sh
+unshare --net tools/failover-benchmark/run.py D healthy pause -- --organizations 4 --heap 4g
+```
+
+| | 0.5.0 | d6f115ab |
+| --- | --- | --- |
+| No fault: slowest reply, ms | 75, 53, 58 | 88, 46, 57 |
+| Paused: slowest reply, ms | 510, 538, 523 | 313, 279, 342 |
+| Paused: slowest effect, ms | 471, 501, 492 | 292, 232, 272 |
+| Late pledges | 24, 26, 19 | 0, 0, 0 |
+| Needless elections | 0 | 0 |
+| No fault: CPU a pledge, ms | 2.31, 2.40, 2.32 | 2.79, 2.51, 2.58 |
+
+The CPU time rose by 4 to 21%. The reports and the log's own thread are likely causes, but the row includes every other change since 0.5.0, and was not split. The runs timed out before their `cut` and `kill` scenarios.
+
+With the 12 replicas on 6 cores at 2,000 pledges/s, an earlier version of the detector had no election in two series of one steady run and two gates of 5,000 rounds. 0.5.0 had two, both in one steady run.
+The gates' effect p99 was 1.2 to 2.9 s, against 1.1 to 1.9 s. That is little evidence: **60 organizations were not run**, and neither was their idle CPU time.
+
+### What still misses 300 ms
+
+- A slow disk and a starved CPU exceed the allowed delay by little, so the excess needs longer to add up.
+- A narrow or lossy link to the peers is invisible to the group, and the route's queue detector is unchanged.
+- With 60 organizations a stream's heartbeat interval is 240 ms, so a cut between organizations should take 140 ms longer than above.
+- Within 5 s of another member's stall or return, and within 30 s of an unconfirmed suspicion, a failover takes Raft's timeout. On a noisy host that is now up to 2 s instead of 400 ms.
+
 ## What failed on the way
 
 - **The backlog first ended at a block's certificate.** After a power loss one follower knew of a commit that the other did not, so it waited for a signature, excused the leader, and the election took Raft's timeout: 654 ms.
@@ -38,6 +95,7 @@ One handover rule remains, for faults that only the leader knows: if its clock i
 - **Two throttled members waited for each other.** Above a delay of 200 ms each sent only after an echo of its last report. After a pause of 300 ms neither did for 500 ms, and the leader was replaced after it had resumed. A report now follows any received one.
 - **A resumed member echoed the oldest queued report,** which kept its delay high for another 50 ms. It now answers 1 ms after the first.
 - **The links' jitter excused a slow disk.** Syncs of 60 ms stayed below twice the simulation's scheduling delays, and the leader kept leading at 5 times the healthy p99. Syncs are now compared with the observer's own log.
+- **The standby for a silence blocked the one for a queue.** It ended when the narrow route delivered, and the next had to wait a second: 1,339 ms and a late pledge. A standby that ends unneeded now causes no wait.
 - **A standby for every overdue route** would have cost a TLS handshake for each short pause of a sender, on idle streams too.
 
 ## Tests that changed

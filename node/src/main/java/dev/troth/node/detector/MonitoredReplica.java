@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** The local replica, as its {@link FailureDetector} uses it. The detector's thread calls these methods, which must not block. */
 public interface MonitoredReplica {
     /**
+     * The replica's role and progress.
+     *
      * @param followedId the leader, or null if it is unknown or is this replica
      * @param canLead whether this replica votes, and knows of no fault that would keep it from leading
      * @param syncNanos the shortest of the last few syncs

@@ -537,6 +537,10 @@ final class RouteSelector {
                 cancel(standby);
                 standby = null;
                 standbyFailureCount = 0;
+                // A silence may have been the start of a queue, whose standby must not wait for the retry.
+                if (!needsStandby() && standbyDelayMillis <= STANDBY_RETRY_MILLIS) {
+                    standbyDelayMillis = 0;
+                }
             }
         } else if (standbyDelayMillis <= 0 && mayStartStandby()) {
             standbyDelayMillis = Math.clamp(3 * congestedMillis, STANDBY_RETRY_MILLIS, MAX_TRIAL_INTERVAL_MILLIS);
