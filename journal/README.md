@@ -28,6 +28,7 @@ Read these first, in this order:
 - [firm-confirmation](firm-confirmation.md): firm pledges are confirmed after the deadline by default, because confirming earlier left more rounds below their target.
 - [fresh-confirmation](fresh-confirmation.md): a round finalizes only on recent answers, whose age counts from the request.
 - [hard-limits](hard-limits.md): `max_kw` is a term separate from the cap, and a pledge that can never be chosen is refused.
+- [home-cohorts](home-cohorts.md): why a slow home fell further behind at a common deadline, and what deciding and `Applied` cost it. Explains why a member certifies that it had no pledge.
 - [large-rounds](large-rounds.md): large rounds are solved beside the fold thread. An owner still applies the outcome in one block.
 - [level-triggered-closing](level-triggered-closing.md): rules version 4 replaces version 3's precommits, retries and reassignments with one level-triggered evaluator.
 - [packing-search](packing-search.md): one bounded branch-and-bound search serves both the selection of contested pledges and the cap.

@@ -46,6 +46,12 @@ The message stays one leaf for one round, so a bundle discloses no other. It is 
 - **"The entry of a name never changes, so the last lookup can be kept."** A block's prefetched row omits the terms of a refused pledge that none of its commands repeats. A replica that had restarted then answered
   differently from one that had not, and `RandomFederationTest` and the released checksums failed. The entry is now kept only within a block.
 
+## Faults on real processes
+
+The second run of [the test of cohorts](cohorts.md#faults-on-real-processes) confirmed 10,066 responses in batches, 5% of them declines, and left one owner silent in a fifth of the rounds. Right after an owner's confirmation came a power loss of that owner,
+one of the home, killed leaders, or a cut of the home. After 22 s, the home's view had every confirmed response and no other acknowledgement, each silent effect had a warning, and no `assured_kw` exceeded the acknowledged kW.
+It was exact where all effects were acknowledged. The homes called 330 standby pledges, and the history checker passed. No defect was found. It did not test a backlog of thousands of late rounds.
+
 ## Where the time is
 
 Shares of that interval's samples before the reading in place: the owner's commands 15%, the home's messages 17%, capturing rows 4%, parsing and looking up names 14%, sealing 4%, and [checkpoint rows](pledge-state-pages.md) 21%.

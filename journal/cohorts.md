@@ -72,6 +72,21 @@ The Python SDK of 0.5.0 verified the outcome of a round of 200 pledges, and post
 - **The API's thread was idle.** It parsed every participation event for the round feed. The fold now hands it `RoundChanges`.
 - **The simulation would cover this.** Its bursts rarely exceed the allowance. `TestFederation.BURST_LIMITS` defers every hold in the random tests of `core`, and `DeferredHoldRecoveryTest` restarts replicas and transfers state in between.
 
+## Faults on real processes
+
+A test written from outside found no defect in two runs. Each had 15 replicas of 5 organizations on 4 busy cores, in network namespaces with ext4 loop devices, so it says nothing about latency. Its script is not in the repository.
+Each run closed five common deadlines of 700 to 1,800 rounds, with 20,406 and 16,854 pledges in all.
+
+| Fault | When |
+| --- | --- |
+| Power loss of all replicas of an owner, and of a member without pledges | 0.7 s after the deadline |
+| The leaders of the home, an owner and that member are killed | 30 ms after it |
+| The home is cut off | From 0.5 s before it, for 2.5 s |
+| An owner's replica restarts with an empty disk, and another owner is paused | From 1 s before it; the pause for 5 s |
+
+It compared every member's view with the home's and with its feed, and verified each receipt. At each deadline, 300 rounds that held all of one resource aborted, after which a firm pledge of its whole capacity had to be admitted.
+That pledge came 5 s or more after the deadline, so it did not test admission beside a deferred hold. No block had an invalid message, and the history checker passed.
+
 ## Next
 
 - A resource's history, and the check of a proposed change to its terms, are refused as `OVERLOADED` while it has a deferred hold.
