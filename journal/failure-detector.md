@@ -87,6 +87,7 @@ The gates' effect p99 was 1.2 to 2.9 s, against 1.1 to 1.9 s. That is little evi
 - A narrow or lossy link to the peers is invisible to the group, and the route's queue detector is unchanged.
 - With 60 organizations a stream's heartbeat interval is 240 ms, so a cut between organizations should take 140 ms longer than above.
 - Within 5 s of another member's stall or return, and within 30 s of an unconfirmed suspicion, a failover takes Raft's timeout. On a noisy host that is now up to 2 s instead of 400 ms.
+  One stall suffices for that. Untried: lengthening the timeout by the second-longest stall in time. The second-slowest member would not do, because a member that has paused finds all its siblings slow.
 
 ## What failed on the way
 

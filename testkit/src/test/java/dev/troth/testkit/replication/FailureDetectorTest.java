@@ -10,6 +10,7 @@ import dev.troth.testkit.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +96,23 @@ class FailureDetectorTest {
         }
 
         assertThat(group.getChecker().getLeaderCount()).isEqualTo(1);
+    }
+
+    /** Passes while the fault exists: one stall lengthens the timeouts as much as recurring ones. Expected: a leader within 600 ms. */
+    @Test
+    @Tag("known-issue")
+    void needsOverASecondToReplaceALeaderSoonAfterOnePauseOfAFollower() {
+        var group = startMeasuredGroup(3);
+        List<TestReplica> followers = group.getFollowers();
+        pause(group, followers.getFirst(), 800);
+        group.runFor(ofSeconds(2));
+
+        group.getLeader().getMachine().pause();
+
+        group.runFor(ofSeconds(1));
+        assertThat(followers).noneMatch(TestReplica::isLeading);
+        group.runFor(ofMillis(1_500));
+        assertThat(followers).anyMatch(TestReplica::isLeading);
     }
 
     /** Release 0.5.0 sends none. */
