@@ -35,7 +35,7 @@ class RegistryManualTest {
             try:
                 client.put_resource("copy", {"capacity_kw": 1}, meter_ids=["home-8"])
             except troth.ApiError as error:
-                print("python gets", error.code)
+                print("python gets", error)
             END
             """.formatted(ManualRunner.REPOSITORY.resolve("python"));
 
@@ -64,7 +64,8 @@ class RegistryManualTest {
                             "is leased to resource org-02:plant",
                             "org-03:plant has leased meter",
                             "python counts 2500 and lists 2500",
-                            "python gets ID_CONFLICT");
+                            // After a retried attempt, the SDK quotes the conflict in an unknown result.
+                            "ID_CONFLICT: meter home-8 is leased to resource org-02:fleet");
             assertThat(listProcessIds(runner)).containsAll(processIds);
             var commands = new CommandRunner(runner.getClusterDirectory());
             assertThat(commands.run("registry submit "
@@ -82,7 +83,7 @@ class RegistryManualTest {
         Path file = Files.writeString(directory.resolve("resources.csv"), sheet + "home-9");
         String command = "resource import " + file + " --organization org-03";
         assertThat(commands.run(command).err())
-                .contains("second: ID_CONFLICT: meter home-9 is leased to resource org-02:fleet");
+                .containsSubsequence("second: ", "ID_CONFLICT: meter home-9 is leased to resource org-02:fleet");
         assertThat(commands.succeed("resource list --organization org-03")).doesNotContain("first");
 
         Files.writeString(file, sheet + "c");
