@@ -82,10 +82,9 @@ final class SenderOptions {
     boolean acknowledgeEffects;
 
     @Option(
-            names = "--single-acknowledgements",
-            description = "Acknowledge each effect with a call of its own, instead of in batches. Release 0.5.0 has no"
-                    + " batches: without this, the SDK falls back to single calls after each refused batch.")
-    boolean singleAcknowledgements;
+            names = "--batch-acknowledgements",
+            description = "Acknowledge in batches, instead of one call for each effect. Release 0.5.0 has no batches.")
+    boolean batchAcknowledgements;
 
     LoadOptions toLoadOptions(boolean grid, int pledgeCount) {
         Transport selected = requireNonNullElse(transport, grid && !batch ? Transport.UNARY : Transport.STREAM);
@@ -106,6 +105,6 @@ final class SenderOptions {
                 requireNonNullElse(replay, pledgeCount <= MAX_DEFAULT_REPLAY_PLEDGE_COUNT),
                 readFeeds || acknowledgeEffects,
                 acknowledgeEffects,
-                singleAcknowledgements);
+                !batchAcknowledgements);
     }
 }
