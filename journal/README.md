@@ -51,6 +51,7 @@ Read these first, in this order:
 - [grants](grants.md): from rules version 4, a resource grants kW to a round, and the home chooses the pledges.
 - [meter-leases](meter-leases.md): the registrar starts a meter's lease and the owner ends it, so a partition only delays the next holder. Has the costs of 100,000 meters.
 - [pooled-grant-schema](pooled-grant-schema.md): one grant for each home, deadline and resource: the exact rules, their model, and eight defects of the first schema.
+- [pooled-grants](pooled-grants.md): the implementation's departures from that schema, the default priority wait, and what contention and a gate cost.
 - [resource-ceiling](resource-ceiling.md): the admin's terms are a ceiling for an agent's puts, and the budgets of both stay in force.
 - [retirement](retirement.md): how a lost organization is retired and its rounds are abandoned, through certified messages with receipts.
 

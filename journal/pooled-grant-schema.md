@@ -75,7 +75,7 @@ A pool's **undecided pledges** are the shared pledges, also declined and pending
 | Evidence in a bundle | The pool's report as a cause; only the logged limits; those and a bound in `Applied` | The last. A report discloses the sum of other rounds' amounts, and logged limits alone prove nothing |
 | The end of a pool | Release each by name; one flag | One flag for the deadline, since most pools end with nothing to release |
 
-The fields of `StreamMessage` that will carry the messages are 29 (`pool_requests`) and 30 (`pool_reports`). `Applied` still needs its field for `AttainableBound`.
+The implementation [departs from these rules](pooled-grants.md#departures-from-the-schema) in five points.
 
 ## The model
 

@@ -22,6 +22,9 @@ public interface ClosingPledges {
 
     boolean isDeclined(int index);
 
+    /** Returns whether a decline has made the pledge inactive. One that follows its withdrawal has not. */
+    boolean isRemovedByDecline(int index);
+
     /** Returns the number of pledges of each member of the audience. */
     int[] countByOwner();
 

@@ -224,7 +224,7 @@ public final class ClosingState {
     public List<ClaimTotal> listClaimTotals() {
         ClosingPledges pledges = round.getPledges();
         long[] activeKw = claims.sumPledges(pledges::isActive);
-        long[] declinedKw = claims.sumPledges(pledges::isDeclined);
+        long[] declinedKw = claims.sumPledges(pledges::isRemovedByDecline);
         List<ClaimTotal> totals = new ArrayList<>(activeKw.length);
         for (Claim claim : claims.listAll()) {
             totals.add(new ClaimTotal(

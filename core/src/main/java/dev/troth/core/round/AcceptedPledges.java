@@ -312,6 +312,11 @@ public final class AcceptedPledges implements ClosingPledges {
         return !state.getWithdrawn() && state.getDispositionValue() != Disposition.DISPOSITION_DECLINED_VALUE;
     }
 
+    @Override
+    public boolean isRemovedByDecline(int index) {
+        return getState(index).getDispositionValue() == Disposition.DISPOSITION_DECLINED_VALUE;
+    }
+
     /** Returns whether the pledge was declined, or its effect has expired. */
     @Override
     public boolean isDeclined(int index) {

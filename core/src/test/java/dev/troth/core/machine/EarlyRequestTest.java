@@ -23,7 +23,6 @@ import static dev.troth.proto.RoundStatus.ROUND_STATUS_CLOSING;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_FINALIZED;
 import static dev.troth.proto.RoundStatus.ROUND_STATUS_OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.troth.core.rules.Rules;
 import dev.troth.ledger.VerificationException;
@@ -504,8 +503,8 @@ class EarlyRequestTest extends Scenario {
 
     @Test
     void finalizesIfTheOwnerOfAReassignedLockFails() {
-        assumeFalse(usesPools());
         openRound(ROUND, createRoundTerms(20).setCapKw(20));
+
         submitAccepted(ROUND, "p", createFirm("east:plant", 20).setPricePerMwh(50));
         submitAccepted(ROUND, "first", createShared("west:plant", 20).setPricePerMwh(900));
         submitAccepted(ROUND, "second", createShared("west:plant", 20).setPricePerMwh(10));
@@ -519,7 +518,9 @@ class EarlyRequestTest extends Scenario {
 
         federation.runUntil(DEADLINE + 8_000);
 
-        assertThat(getPledge("east:p").getEffectIssued()).isTrue();
+        assertThat(getRound(ROUND).getCommittedKw()).isEqualTo(20);
+        // A pool covers the cheapest pledge before the deadline, so that round is decided before west fails.
+        assertThat(getPledge("east:p").getEffectIssued()).isEqualTo(!usesPools());
     }
 
     private void closeWithALockThatNeedsEast(RoundTerms.Builder roundTerms, PledgeTerms.Builder... otherPledges) {
