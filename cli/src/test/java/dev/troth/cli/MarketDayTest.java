@@ -159,7 +159,8 @@ class MarketDayTest {
                         "At the audit's prices: Cost 6,465,000 minor units",
                         "found no cheaper selection",
                         "pledge org-02:battery.4 of group battery was called instead")
-                .doesNotContain("WARNING");
+                // No agent acknowledges the effects, so a slow run also prints the warning of that timeout.
+                .doesNotContain("WARNING: the selection");
     }
 
     @Test
