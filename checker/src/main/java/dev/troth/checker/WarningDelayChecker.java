@@ -16,16 +16,17 @@ final class WarningDelayChecker {
     /** The work of a round's warning timer, without that for its pledges. */
     private static final long ROUND_WORK = 10;
 
-    /** A round can have that timer beside a reassessment, which evaluates its standby too. */
+    /** A reassessment follows the timers of all rounds, and evaluates its standby too. No other warning waits for one. */
     private static final long REASSESSED_WORK_FACTOR = 3;
 
     /**
      * The scans that found a warning missing since {@code firstMillis}, while the round had sent {@code sentCount}.
      *
-     * @param dueWork the value of {@code timerWork} by which every timer that was due at {@code firstMillis} has fired
+     * @param firstWork the value of {@code timerWork} at {@code firstMillis}
+     * @param backlogWork the work of every timer that was due then
      */
-    private record Delay(long firstMillis, long dueWork, int sentCount, int scanCount) {
-        static final Delay NONE = new Delay(0, 0, -1, 0);
+    private record Delay(long firstMillis, long firstWork, long backlogWork, int sentCount, int scanCount) {
+        static final Delay NONE = new Delay(0, 0, 0, -1, 0);
     }
 
     private final Violations violations;
@@ -55,15 +56,14 @@ final class WarningDelayChecker {
         if (timeMillis >= nextScanMillis) {
             nextScanMillis = timeMillis + SCAN_INTERVAL_MILLIS;
             long backlogWork = delaysByRound.keySet().stream()
-                    .mapToLong(round -> (ROUND_WORK + round.pledges.size())
-                            * (round.warnings != null && round.warnings.wasReassessed ? REASSESSED_WORK_FACTOR : 1))
+                    .mapToLong(round -> ROUND_WORK + round.pledges.size())
                     .sum();
-            delaysByRound.entrySet().removeIf(entry -> !scanRound(entry, timeMillis, timerWork + backlogWork));
+            delaysByRound.entrySet().removeIf(entry -> !scanRound(entry, timeMillis, backlogWork));
         }
     }
 
     /** Returns whether the round needs another scan even without a change. */
-    private boolean scanRound(Map.Entry<RoundModel, Delay> entry, long timeMillis, long dueWork) {
+    private boolean scanRound(Map.Entry<RoundModel, Delay> entry, long timeMillis, long backlogWork) {
         RoundModel round = entry.getKey();
         WarningModel warnings = round.warnings;
         if (warnings == null || timeMillis < warnings.getTimeoutMillis()) {
@@ -76,11 +76,17 @@ final class WarningDelayChecker {
         Delay previous = entry.getValue();
         int sentCount = warnings.sentWarnings.size();
         long backlogMillis = warnings.getMaxBacklogMillis(missing);
+        long workFactor = backlogMillis > 0 ? REASSESSED_WORK_FACTOR : 1;
         if (previous.sentCount() != sentCount) {
-            entry.setValue(new Delay(timeMillis, dueWork, sentCount, 1));
+            entry.setValue(new Delay(timeMillis, timerWork, backlogWork, sentCount, 1));
         } else if (timeMillis >= previous.firstMillis() + warnings.getMaxUpdateDelayMillis() + backlogMillis
-                && timerWork >= previous.dueWork()) {
-            entry.setValue(new Delay(previous.firstMillis(), previous.dueWork(), sentCount, previous.scanCount() + 1));
+                && timerWork >= previous.firstWork() + workFactor * previous.backlogWork()) {
+            entry.setValue(new Delay(
+                    previous.firstMillis(),
+                    previous.firstWork(),
+                    previous.backlogWork(),
+                    sentCount,
+                    previous.scanCount() + 1));
         }
         if (entry.getValue().scanCount() < MAX_OVERDUE_SCAN_COUNT) {
             return true;

@@ -76,7 +76,7 @@ final class WarningModel {
     /** Whether an acknowledgement has followed the last warning, and has left others outstanding. */
     private boolean awaitsReassessment;
 
-    boolean wasReassessed;
+    private boolean wasReassessed;
 
     /** Since when a notice has been due, or {@link Long#MAX_VALUE}. */
     private long noticeDueMillis = Long.MAX_VALUE;

@@ -15,8 +15,8 @@ import java.util.Map;
  * A cohort takes further rounds until its timer first fires, or until the next checkpoint.
  */
 final class MonitoredCohorts {
-    /** Bounds the work of marking a cohort, in the unit of the monitor's work bound. */
-    private static final long MAX_WORK = 2_000;
+    /** Bounds the work of marking a cohort, in the unit of the monitor's work bound, which a block can exceed by this. */
+    private static final long MAX_WORK = 500;
     /** A reference, and a round id of the maximum length. */
     private static final long BYTES_PER_ROUND = 176;
 
