@@ -10,7 +10,7 @@ One agent acknowledges 100,000 effects of one round in 2.6 to 3.4 s, within the 
 
 | Change | Rules | Gain by itself |
 | --- | --- | --- |
-| The benchmark's driver uses the batch call. the default, without `--batch-acknowledgements`, keeps the calls that 0.5.0 has | None | Not timed. The driver had been only 15 to 21% idle |
+| With `--batch-acknowledgements`, the benchmark's driver uses the batch call. The default keeps the single calls that 0.5.0 has | None | Not timed. The driver had been only 15 to 21% idle |
 | An owner sends one `effects_acknowledged` for each round and block, and the home logs one event for it | 6 | In the gate below: 21,227 to 10,569 messages, 62,915 to 49,106 events, and 117 to 99 MB allocated by the fold. Its time is within the noise. A fleet's 1,000 messages become one |
 | That message is not urgent, unless the round has `acknowledge_within` or starts within 30 s | 6 | Not timed. With 60 organizations it may wait 500 ms, so it starts no block at a home that is closing |
 | The home reads it in place, and prefetches its round | None | 204 to 178 MB allocated by all stages. The time is within the noise |
