@@ -7,6 +7,7 @@ import dev.troth.core.owner.grant.Pool;
 import dev.troth.core.owner.grant.PooledResource;
 import dev.troth.core.pool.Profile;
 import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.StateReader;
 import dev.troth.proto.EscrowEvent;
@@ -31,6 +32,11 @@ final class PoolRecorder implements OwnerPools.Escrow {
         this.recorder = recorder;
         this.resources = resources;
         this.log = log;
+    }
+
+    @Override
+    public Rules getRules() {
+        return log.getRules();
     }
 
     /** Call it once, after the pledges and the grants are restored. */

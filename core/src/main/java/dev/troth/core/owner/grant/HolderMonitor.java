@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Probes the homes that hold or request kW which a pool lacks. The requests of an overdue home count for nothing, and its
@@ -17,6 +18,9 @@ final class HolderMonitor {
 
     private final PeerProbes probes;
 
+    /** False for a home whose rules precede version 4: it rejects a probe as an invalid message. */
+    private final Predicate<String> supportsProbes;
+
     /** The resources with a blocked pool, by id. It derives from the pools. */
     private final Map<String, PooledResource> contended = new TreeMap<>();
 
@@ -26,8 +30,9 @@ final class HolderMonitor {
 
     private long lastCheckMillis;
 
-    HolderMonitor(PeerProbes probes, PoolHoldersRow row) {
+    HolderMonitor(PeerProbes probes, Predicate<String> supportsProbes, PoolHoldersRow row) {
         this.probes = probes;
+        this.supportsProbes = supportsProbes;
         overdueIds = new TreeSet<>(row.getOverdueIdsList());
         isMonitoring = row.getMonitoring();
         lastCheckMillis = row.getLastCheckMillis();
@@ -68,7 +73,9 @@ final class HolderMonitor {
             if (probes.isOverdue(homeId)) {
                 hasChanged |= overdueIds.add(homeId);
             } else if (!homeId.equals(probes.getHomeId())) {
-                probes.requestProbeSince(homeId, nowMillis - nowMillis % INTERVAL_MILLIS);
+                if (supportsProbes.test(homeId)) {
+                    probes.requestProbeSince(homeId, nowMillis - nowMillis % INTERVAL_MILLIS);
+                }
                 isMonitoring = true;
             }
         }

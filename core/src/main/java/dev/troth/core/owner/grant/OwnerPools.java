@@ -5,6 +5,8 @@ import dev.troth.core.actor.InvalidMessageException;
 import dev.troth.core.actor.Streams;
 import dev.troth.core.pool.Profile;
 import dev.troth.core.probe.PeerProbes;
+import dev.troth.core.rules.Feature;
+import dev.troth.core.rules.Rules;
 import dev.troth.core.state.Table;
 import dev.troth.core.store.RowSource;
 import dev.troth.core.store.StateReader;
@@ -48,6 +50,9 @@ public final class OwnerPools {
 
         /** Makes the resource's pass due if any of its pools, grants or lock requests waits. */
         void requestPass(PooledResource resource);
+
+        /** Returns the rules of the executing block. */
+        Rules getRules();
     }
 
     /** No home requests a grant earlier than this before its deadline. */
@@ -97,7 +102,11 @@ public final class OwnerPools {
         organizationId = probes.getHomeId();
         this.streams = streams;
         this.escrow = escrow;
-        monitor = new HolderMonitor(probes, holders);
+        monitor = new HolderMonitor(
+                probes,
+                homeId -> streams.selectCommonRules(escrow.getRules(), List.of(homeId))
+                        .has(Feature.GRANT_CLOSING),
+                holders);
         Table.POOL_GROUP.scanRows(store, PoolGroupRow.parser(), row -> {
             Group group = new Group(
                     new PoolKey(row.getDeadlineMillis(), row.getHomeId().intern()));
