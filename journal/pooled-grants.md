@@ -83,3 +83,4 @@ The last row has moved the work, not removed it. Rounds are still decided in the
 - `audit cross-check` does not count the declined or abandoned kW that a pool consumes. The history checker does.
 - A participant's bundle has no pool messages, so it cannot prove a grant.
 - A divisible pledge is requested whole.
+- A home of rules version 3 or earlier gets no probe, which it would reject (seed 29139), so it never becomes overdue. While it is down with a lock, a pool that needs those kW waits, as rounds of versions 3 to 5 do (all still closing after 695 s of simulated time).
