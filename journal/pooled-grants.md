@@ -79,6 +79,9 @@ The last row has moved the work, not removed it. Rounds are still decided in the
 
 ## Limits
 
+- No checker compares a round's `available_kw` with the owners' reports, so an understated one passes after the priority wait. Only `ContentionTest`'s oracle and the scenario tests would notice.
+- `ClosingOracle` checks neither the waits of a round with pools, nor its grants against the owner's log. `LivenessOracle` and the history checker cover a part of both.
+- A round whose `decide_by` is within a rival's priority wait can expire where version 5 aborts it as `TARGET_NOT_MET` (`GrantPriorityTest.awaitsNoRequestThatCouldExpireARoundTransitively`).
 - A decision that crosses a decline can still commit the marked kW to another round of the pool. No kW counts twice, and [guarantees.md](../docs/guarantees.md) promises no more.
 - `audit cross-check` does not count the declined or abandoned kW that a pool consumes. The history checker does.
 - A participant's bundle has no pool messages, so it cannot prove a grant.

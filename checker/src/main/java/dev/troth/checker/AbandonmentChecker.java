@@ -26,7 +26,7 @@ record AbandonmentChecker(FederationModel federation, long settledByMillis, Viol
             }
             LocalClaim claim = local.disposition == Disposition.DISPOSITION_ABANDONED ? local.claim : null;
             boolean isConsumed = claim != null
-                    ? committedKwByClaim.merge(claim, pledge.committedKw, Long::sum) <= claim.getAbandonedKw()
+                    ? claim.tryChargeAbandoned(committedKwByClaim.merge(claim, pledge.committedKw, Long::sum))
                     : pledge.committedKw
                             <= local.claimedKw + (local.predecessor == null ? 0 : local.predecessor.claimedKw);
             if (!isConsumed) {

@@ -61,9 +61,10 @@ final class LocalClaim {
         return resource.pools.get(new LocalPool.Key(Identifiers.getOrganizationId(roundId), deadlineMillis));
     }
 
-    /** Returns the most that the round's abandonment can have consumed. A pool's kW belong to none of its rounds. */
-    long getAbandonedKw() {
-        return consumedKw + (abandonedPool == null ? 0 : abandonedPool.abandoned.getMinKw(window));
+    /** Takes what the home has committed to this abandoned round so far, and returns whether the owner has consumed it. */
+    boolean tryChargeAbandoned(long committedKw) {
+        return committedKw <= consumedKw
+                || (abandonedPool != null && abandonedPool.tryChargeAbandoned(this, committedKw - consumedKw));
     }
 
     boolean precedes(LocalClaim other) {

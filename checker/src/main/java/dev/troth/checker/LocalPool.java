@@ -1,6 +1,8 @@
 package dev.troth.checker;
 
 import dev.troth.protocol.Identifiers;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** One home's pool on one resource for one deadline, as the owner's log shows it. */
@@ -26,6 +28,9 @@ final class LocalPool {
 
     boolean isComplete;
 
+    /** What the home has committed to each abandoned round. */
+    private final Map<LocalClaim, Long> chargedKwByClaim = new HashMap<>();
+
     LocalPool(Key key, ResourceModel resource) {
         this.key = key;
         this.resource = resource;
@@ -50,6 +55,15 @@ final class LocalPool {
     /** Returns what it holds or waits for. */
     PowerCurve getDemanded() {
         return requested.subtract(released).subtract(committed).add(forfeited).max(getOccupied());
+    }
+
+    /** Returns whether {@link #abandoned}, which belongs to no single round, covers all of the charged rounds together. */
+    boolean tryChargeAbandoned(LocalClaim claim, long kw) {
+        chargedKwByClaim.put(claim, kw);
+        return !chargedKwByClaim.entrySet().stream()
+                .map(charge -> PowerCurve.of(charge.getKey().window, charge.getValue()))
+                .reduce(abandoned, PowerCurve::subtract)
+                .hasNegativeValue();
     }
 
     Stream<LocalClaim> streamClaims() {

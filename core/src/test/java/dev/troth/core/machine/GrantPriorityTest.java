@@ -9,6 +9,7 @@ import static dev.troth.core.machine.Requests.createRoundTerms;
 import static dev.troth.core.machine.Requests.createShared;
 import static dev.troth.core.machine.Requests.createWindow;
 import static dev.troth.core.machine.Requests.getRefusal;
+import static dev.troth.proto.AbortReason.ABORT_REASON_EXPIRED;
 import static dev.troth.proto.AbortReason.ABORT_REASON_TARGET_NOT_MET;
 import static dev.troth.proto.Disposition.DISPOSITION_CAPACITY_TAKEN;
 import static dev.troth.proto.Disposition.DISPOSITION_COMMITTED;
@@ -47,7 +48,6 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void acceptsTheRetryOfAFirmPledgeThatOnlyEarlyGrantsExcluded() {
-        assumeFalse(usesPools());
         putResources(100, BATTERY);
         List<String> roundIds =
                 IntStream.range(0, 260).mapToObj(index -> "home:r" + index).toList();
@@ -59,16 +59,20 @@ class GrantPriorityTest extends Scenario {
                         .toList());
         federation.runFor(REPLY_MILLIS);
         for (int index = 0; index < 2; index++) {
+            // A pool holds only what its rounds select, so their conditions must hold.
             submitAccepted(
                     roundIds.get(index),
                     "p" + index,
                     createShared(BATTERY, 50)
-                            .setCondition(Condition.newBuilder().setTotalAtLeastKw(500)));
+                            .setCondition(Condition.newBuilder().setTotalAtLeastKw(usesPools() ? 50 : 500)));
         }
         openRound("home:later", createRoundTerms(50).setDeadlineMillis(DEADLINE + 10_000));
         federation.runUntil(DEADLINE - 400);
 
         ApiError refusal = getRefusal(submitPledge("home:later", "firm", createFirm(BATTERY, 50)));
+        if (usesPools()) {
+            federation.execute("home", OPERATOR, createCancel(roundIds.getFirst()));
+        }
         federation.runUntil(DEADLINE + 5_000);
 
         assertThat(refusal.getRetryable()).isTrue();
@@ -78,11 +82,18 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void commitsAPledgeWhoseRivalIsCancelledWithinGrace() {
-        assumeFalse(usesPools());
         putResources(400, BATTERY, "east:pump", "east:plant", "west:factory");
         openRound("home:blocked", createRoundTerms(800).setGraceMillis(30_000));
-        openRound("home:rival", createRoundTerms(400).setGraceMillis(30_000).setDeadlineMillis(DEADLINE + 1_000));
-        openRound("home:later", createRoundTerms(400).setGraceMillis(30_000).setDeadlineMillis(DEADLINE + 2_000));
+        openRound(
+                "home:rival",
+                setPriorityWait(createRoundTerms(400), 30_000)
+                        .setGraceMillis(30_000)
+                        .setDeadlineMillis(DEADLINE + 1_000));
+        openRound(
+                "home:later",
+                setPriorityWait(createRoundTerms(400), 30_000)
+                        .setGraceMillis(30_000)
+                        .setDeadlineMillis(DEADLINE + 2_000));
         submitAccepted("home:blocked", "factory", createFirm("west:factory", 400));
         submitAccepted("home:blocked", "blocked-pump", createShared("east:pump", 400));
         submitAccepted("home:rival", "rival-pump", createShared("east:pump", 400));
@@ -168,11 +179,12 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void finalizesTheEarlierRoundOfAChainAfterACancellation() {
-        assumeFalse(usesPools());
-        List<String> roundIds = cancelThirdRoundOfChain(createRoundTerms(20));
+        List<String> roundIds = cancelThirdRoundOfChain(setPriorityWait(createRoundTerms(20), 3_000));
 
-        assertThat(getRound(roundIds.get(3)).getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
-        assertThat(getRound(roundIds.get(4)).getStatus()).isEqualTo(ROUND_STATUS_ABORTED);
+        // With pools, one block decides a home's whole chain, so the cancellation is too late.
+        assertThat(IntStream.range(0, 7)
+                        .filter(index -> getRound(roundIds.get(index)).getStatus() == ROUND_STATUS_FINALIZED))
+                .isEqualTo(usesPools() ? List.of(0, 2, 4, 6) : List.of(0, 3, 5));
     }
 
     /** Expected failure: round 3 precedes round 4, and should have the resource that they share. */
@@ -188,8 +200,8 @@ class GrantPriorityTest extends Scenario {
 
     @Test
     void finalizesEverySecondRoundOfAChainOfAlternatingHomes() {
-        assumeFalse(usesPools());
-        List<String> roundIds = openChain(40, /* alternatesHomes= */ true, createRoundTerms(20));
+        List<String> roundIds =
+                openChain(40, /* alternatesHomes= */ true, setPriorityWait(createRoundTerms(20), 3_000));
 
         federation.runUntil(DEADLINE + 60_000);
 
@@ -364,7 +376,6 @@ class GrantPriorityTest extends Scenario {
     /** The last round does not overlap the first, but waits behind one that overlaps both. */
     @Test
     void awaitsNoRequestThatCouldExpireARoundTransitively() throws VerificationException {
-        assumeFalse(usesPools());
         putResources(10, BATTERY);
         openRound("home:a", createRoundTerms(10));
         openRound("north:b", createRoundTerms(10).setWindow(createWindow(1, 3)));
@@ -376,8 +387,16 @@ class GrantPriorityTest extends Scenario {
 
         federation.runUntil(DEADLINE + 10_000);
 
-        assertThat(getRound("north:c").getAbortReason()).isEqualTo(ABORT_REASON_TARGET_NOT_MET);
+        // With pools, round b takes the battery only after its priority wait, and until then justifies no abort.
+        assertThat(getRound("north:b").getStatus()).isEqualTo(ROUND_STATUS_FINALIZED);
+        assertThat(getRound("north:c").getAbortReason())
+                .isEqualTo(usesPools() ? ABORT_REASON_EXPIRED : ABORT_REASON_TARGET_NOT_MET);
         Promises.checkAll(federation);
+    }
+
+    /** Before pooled grants, {@code grace} is the wait for a rival. */
+    private RoundTerms.Builder setPriorityWait(RoundTerms.Builder terms, long graceMillis) {
+        return terms.setPriorityWaitMillis(usesPools() ? graceMillis : 0);
     }
 
     private List<String> cancelThirdRoundOfChain(RoundTerms.Builder terms) {

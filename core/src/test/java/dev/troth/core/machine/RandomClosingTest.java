@@ -32,7 +32,7 @@ class RandomClosingTest {
 
     @Test
     void decidesCorrectlyAndInTime() {
-        checkSeeds(300, seed -> new ClosingWorkload(seed, EscrowLimits.DEFAULT));
+        checkSeeds(400, seed -> new ClosingWorkload(seed, EscrowLimits.DEFAULT));
     }
 
     @Test
