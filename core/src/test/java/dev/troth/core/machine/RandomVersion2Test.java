@@ -72,7 +72,18 @@ class RandomVersion2Test {
         // ContingencyWorkload reaches standby, stand-downs, claims and delivery reports. RandomRetirementTest reaches
         // abandonment, and AcknowledgementExpiryTest an expiry.
         if (initialRules != Rules.VERSION_1) {
-            assertThat(observed)
+            Set<Object> covered = new HashSet<>(observed);
+            if (initialRules.has(Feature.POOLED_GRANTS)) {
+                // Only a GrantRequests leads to these, and such a federation has pools instead.
+                List<Object> claimKinds = List.of(
+                        ParticipationEvent.KindCase.CLOSING_OBSERVED,
+                        EscrowEvent.KindCase.GRANT_REQUESTED,
+                        EscrowEvent.KindCase.GRANT_REPORTED,
+                        EscrowEvent.KindCase.GRANT_ENDED);
+                assertThat(observed).doesNotContainAnyElementsOf(claimKinds);
+                covered.addAll(claimKinds);
+            }
+            assertThat(covered)
                     .as("the workload reaches every kind of event")
                     .containsAll(listValuesExcept(
                             EscrowEvent.KindCase.RESOURCE_STATE,
