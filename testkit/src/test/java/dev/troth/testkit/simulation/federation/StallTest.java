@@ -47,8 +47,13 @@ class StallTest extends TwoOrganizationScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"raft, 2500", "fold, 5500", "publish, 5500"})
-    void readAtAStalledLeaderFails(String threadName, long maxMillis) {
+    @CsvSource({
+        "group-io, 2500, knows of no leader",
+        "raft, 2500, has been stalled",
+        "fold, 5500, has been stalled",
+        "publish, 5500, has been stalled"
+    })
+    void readAtAStalledLeaderFails(String threadName, long maxMillis, String cause) {
         SimulatedReplica leader = participant.findLeader();
         var request = GetResourceRequest.newBuilder().setName("plant").build();
         leader.getMachine().stallThreads(threadName::equals, STALL_DURATION);
@@ -57,7 +62,7 @@ class StallTest extends TwoOrganizationScenario {
         assertRefused(leader, service -> service.getResource(ADMIN, request), ErrorCode.ERROR_CODE_UNAVAILABLE);
 
         assertThat(simulation.getWallMillis() - startMillis).isLessThan(maxMillis);
-        assertThat(leader.getStatus().getWaitReason()).contains("has been stalled");
+        assertThat(leader.getStatus().getWaitReason()).contains(cause);
         assertRefused(leader, putResource("other"), ErrorCode.ERROR_CODE_UNAVAILABLE);
     }
 
