@@ -8,7 +8,7 @@ Read these first, in this order:
 - The protocol: [last-message-can-be-lost](last-message-can-be-lost.md), [level-triggered-closing](level-triggered-closing.md), [grants](grants.md) and [closure-format](closure-format.md).
 - A replica: [replica-pipeline](replica-pipeline.md), [replica-recovery](replica-recovery.md) and [rules-upgrade](rules-upgrade.md).
 - Testing: [simulation](simulation.md) and [history-checker](history-checker.md).
-- Speed: [full-size-baseline](full-size-baseline.md) and [steady-load](steady-load.md).
+- Speed: [full-size-cohorts](full-size-cohorts.md), [full-size-baseline](full-size-baseline.md) and [steady-load](steady-load.md).
 
 ## Design decisions and measurements
 
@@ -182,6 +182,7 @@ Read these first, in this order:
 - [cost-of-release-0.5-fixes](cost-of-release-0.5-fixes.md): 0.4.0 against the fixes for 0.5.0. The last outcomes of a common deadline came about 40 ms later.
 - [cost-of-rules-2](cost-of-rules-2.md): 0.1.0 against rules version 2, which no longer sustained 120,000 pledges/s.
 - [cost-of-the-fixes](cost-of-the-fixes.md): 0.2.0 against successive sets of fixes. The first raised steady CPU time by 4 to 7%.
+- [full-size-cohorts](full-size-cohorts.md): 60 organizations with cohorts and pooled grants. 12,500 rounds take 0.5 to 0.7 s, and the busiest fold is the bottleneck.
 - [gate-on-replicas](gate-on-replicas.md): a trace of 50,000 rounds on 210 replicas. Every machine is saturated, and one block takes 173 to 1,518 ms on the five replicas of one organization.
 - [fold-cost](fold-cost.md): two attempts to lower the fold's cost for a pledge. The first gained nothing, and the second halved it.
 - [full-size-baseline](full-size-baseline.md): where the time goes at 60 organizations, for 0.5.0 and version 6, with up to 50,000 rounds at one deadline. The tail is one home.
