@@ -15,7 +15,7 @@ gain together at 60 organizations, and what is the bottleneck now? The layout an
 | 50,000 plain rounds | 42 | 250 | 8,443, 4,472 | 7,902 | 5,101, the first gate since the start |
 | 50,000 with market terms | 42 | 375 | 67,223 | 11,107 | 2,116 |
 
-**On the same machines,** half an hour later, the first gate of 0.5.0 took 14,788 ms for those 50,000 plain rounds: 2.9 times as long. Its typical effect took 14,283 ms against 2,015. That is one run of each, and its history was not checked.
+**On the same machines,** half an hour later and in the same order, 0.5.0 took 14,788 ms for the first gate of 50,000 plain rounds, and 1,877, 865 and 911 for those of 12,500. That is 2.9 times as long in the one run, and 1.3 to 2.7 times in the three. Its history was not checked.
 The history checker found no violation in 7.6 million pledges and 2.2 million blocks of commit 9972ba46. It did not re-execute the logs.
 
 - **A gate still takes 15 to 120 times its limit.** All six gates of 12,500 are now `valid`. Those of 50,000 are not: 1.6% of the other timely pledges were refused.

@@ -67,6 +67,7 @@ final class AgreementCheck {
     private final Applied.Builder expectedApplied = Applied.newBuilder();
     private final Set<Integer> committed = new HashSet<>();
     private boolean allowsStandby;
+    private boolean hasIntervals;
     private @Nullable OutcomeSummary summary;
 
     private AgreementCheck(Rules rules, ByteString termsHash) {
@@ -84,6 +85,8 @@ final class AgreementCheck {
         AgreementCheck check = new AgreementCheck(rules, termsHash);
         check.allowsStandby =
                 received.getFirst().message().getAnnounce().getTerms().getStandbyKw() > 0;
+        check.hasIntervals =
+                received.getFirst().message().getAnnounce().getTerms().hasIntervals();
         sent.forEach(verified -> check.recordRequest(verified.message()));
         received.stream().skip(1).forEach(check::checkReceived);
         sent.forEach(check::checkSent);
@@ -372,7 +375,9 @@ final class AgreementCheck {
                         && (!isShared || consumeSharedCapacity(pledge.number(), terms, terms.getKw()));
             case DISPOSITION_WITHDRAWN -> isWithdrawn;
             case DISPOSITION_DECLINED -> declined.contains(pledge.number());
-            case DISPOSITION_CAPACITY_TAKEN, DISPOSITION_UNCONFIRMED -> isShared;
+            case DISPOSITION_CAPACITY_TAKEN -> isShared;
+            // A market day also leaves out the firm pledges of an owner that does not answer.
+            case DISPOSITION_UNCONFIRMED -> isShared || hasIntervals;
             case DISPOSITION_ROUND_ABORTED -> !isFinalized;
             case DISPOSITION_CONDITION_UNMET, DISPOSITION_SURPLUS -> true;
             case DISPOSITION_ABANDONED, DISPOSITION_UNSPECIFIED, UNRECOGNIZED -> false;

@@ -114,6 +114,11 @@ public final class SimulateCommand implements Callable<Integer>, TestToolCommand
                     @Override
                     public void onFailed(long failedSeed, SimulationFailure failure) {
                         out.println("FAILED " + failure.getMessage());
+                        // An exception that a race caused does not recur.
+                        Throwable cause = failure.getCause();
+                        if (cause != null) {
+                            cause.printStackTrace(out);
+                        }
                         out.println("  reproduce with: troth simulate --seed " + failedSeed
                                 + (initialRules == null ? "" : " --rules-version " + initialRules.getVersion()));
                     }

@@ -2,6 +2,7 @@ package dev.troth.testkit.simulation.federation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troth.testkit.simulation.Profile;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -102,5 +104,27 @@ class ScenarioTest {
         static void main() {
             System.out.println(computeTraceHash());
         }
+    }
+
+    @Test
+    void bundleOfAMarketDayThatLeftOutAFirmPledgeVerifies() {
+        assertThat(Scenario.run(29_627, Profile.VARIED, null, _ -> {}).counters())
+                .isNotEmpty();
+    }
+
+    /** Passes while the fault exists. See docs/known-issues.md. */
+    @Test
+    @Tag("known-issue")
+    void poolReportsLessEnergyThanFits() {
+        assertThatThrownBy(() -> Scenario.run(29_615, Profile.VARIED, null, _ -> {}))
+                .hasMessageContaining("reported attainable kw_millis");
+    }
+
+    /** Passes while the fault exists. See docs/known-issues.md. */
+    @Test
+    @Tag("known-issue")
+    void bundleWithAnUnconfirmedFirmPledgeHasADisagreement() {
+        assertThatThrownBy(() -> Scenario.run(29_890, Profile.PRODUCTION, null, _ -> {}))
+                .hasMessageContaining("a disposition that its messages rule out");
     }
 }
